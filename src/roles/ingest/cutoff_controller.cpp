@@ -11,10 +11,14 @@ namespace {
 
 /// The units in flight delay the channels that stay for one more commit after a decrease.
 constexpr Duration max_lateness = max_output_delay * 4 / 5;
-/// An event loop has larger batches in flight than a disk, and logs the suspensions before it gains from
-/// them.
-constexpr Duration min_loop_lead_time = 225ms;
+/// An event loop has larger batches in flight than a disk.
+constexpr Duration min_loop_lead_time = 280ms;
 constexpr Duration min_disk_lead_time = 100ms;
+/// However deep a shortage looks, it suspends nothing at a lateness below 1 s.
+constexpr Duration max_lead_time = 600ms;
+/// An event loop logs the suspensions before it gains from them, which costs as much as this much of its
+/// load.
+constexpr Duration suspension_cost = 60ms;
 /// A node that serves nothing for longer has paused or failed, and fewer channels would not help.
 constexpr Duration max_progress_interval = default_timing.get_reply_timeout();
 /// The channels that stay need the rest of the capacity to catch up.
@@ -38,10 +42,12 @@ size_t count_kept(double capacity) {
 
 /// Returns by how much more than usual the lateness grows between a decrease and its effect.
 Duration estimate_lead_time(const LatenessSample& sample) {
-  const auto loop_lead_time = std::chrono::round<Duration>(min_loop_lead_time * (2 - sample.speed));
-  if (!sample.waits_for_disk) return loop_lead_time;
-  return std::min(std::max(sample.in_flight_time - max_commit_queue_time, min_disk_lead_time),
-                  loop_lead_time);
+  const double suspended_per_kept = 1 / std::clamp(sample.speed, min_speed, 1.0) - 1;
+  const Duration lead_time =
+      sample.waits_for_disk
+          ? std::max(sample.in_flight_time - max_commit_queue_time, min_disk_lead_time)
+          : min_loop_lead_time + std::chrono::round<Duration>(suspension_cost * suspended_per_kept);
+  return std::min(lead_time, max_lead_time);
 }
 
 /// Returns the longest times and the mean speeds of the late channels. Those of the latest tenth that are far
@@ -100,6 +106,7 @@ void CutoffController::update_proposal(Instant now, const Conditions& conditions
     return;
   }
   late_time_ = now;
+  lead_time_ = estimate_lead_time(sample);
   if (sample.in_flight_time > max_progress_interval && now - decrease_time_ < max_output_delay)
     drain_end_time_ = std::max(drain_end_time_, now);
   if (now - stall_end_time_ < LatenessMeter::window / 3) return;
@@ -128,7 +135,7 @@ bool CutoffController::is_deadline_near(const LatenessSample& sample, bool can_m
   // make the lateness vary while the channels catch up.
   if (get_cutoff() != no_cutoff)
     return sample.lateness >= (lost_time > max_commit_queue_time ? max_lateness * 3 / 4 : max_lateness);
-  return sample.lateness + (can_move_channels ? 0us : estimate_lead_time(sample)) >= max_lateness;
+  return sample.lateness + (can_move_channels ? 0us : lead_time_) >= max_lateness;
 }
 
 bool CutoffController::has_raise_failed(const LatenessSample& sample, Instant now) const {
@@ -141,7 +148,7 @@ void CutoffController::lower_proposal(const ChannelRank& cutoff, Instant now) {
   proposal_ = cutoff;
   for (ChannelRank& carried : carried_cutoffs_) carried = std::min(carried, cutoff);
   decrease_time_ = late_time_ = now;
-  drain_end_time_ = now + max_commit_queue_time;
+  drain_end_time_ = now + std::max(lead_time_, max_commit_queue_time);
   raise_share_ = 0;
 }
 
@@ -156,7 +163,7 @@ void CutoffController::raise_proposal(bool is_overloaded, Instant now, const Lis
   if (!has_recovered) carried_cutoffs_ = {carried_cutoffs_[1], proposal_};
   const std::vector<ChannelRank> ranks = list_ranks();
   const size_t count = count_served(ranks, proposal_);
-  const double share = has_recovered ? 1 : std::max(raise_share_, (is_overloaded ? 1 : 3) * min_raise_share);
+  const double share = has_recovered ? 1 : std::max(raise_share_, (is_overloaded ? 2 : 3) * min_raise_share);
   const size_t raised_count =
       count + static_cast<size_t>(std::max(static_cast<double>(count) * share + 0.25, 1.0));
   proposal_ = raised_count < ranks.size() ? ranks[raised_count] : no_cutoff;

@@ -61,6 +61,7 @@ class CutoffController {
   Instant progress_time_;
   bool has_stalled_ = false;
   Instant stall_end_time_;
+  Duration lead_time_{};
   Instant decrease_time_;
   /// When the node had served what was in flight at the last decrease.
   Instant drain_end_time_;

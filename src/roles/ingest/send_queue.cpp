@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/core/timing.h"
 #include "protocol/stored/directory_entries.h"
 #include "roles/ingest/leader_stream.h"
 
@@ -22,6 +23,7 @@ constexpr Duration headroom_duration = min_batch_duration;
 constexpr Duration min_in_flight_duration = 30ms;
 /// The other queues see the same spare capacity, and the results of a unit cost their time only later.
 constexpr double increase_gain = 1.0 / 3;
+constexpr Duration max_acknowledgement_gap = default_timing.silence_timeout;
 
 bool can_send(const LeaderStream& stream) {
   return stream.has_deferred_units() &&
@@ -43,8 +45,15 @@ Duration get_target_delay(const MergerLag& lag) {
 
 }  // namespace
 
+bool SendQueue::is_blocked() const {
+  return !acknowledgement_time_ || (runtime_.now() - *acknowledgement_time_ > max_acknowledgement_gap &&
+                                    *acknowledgement_time_ - gap_end_time_ > 2 * max_acknowledgement_gap);
+}
+
 void SendQueue::record_acknowledgement(Duration delay, Duration round_trip_time) {
-  acknowledgement_time_ = runtime_.now();
+  const Instant now = runtime_.now();
+  if (now - std::exchange(acknowledgement_time_, now).value_or(now) > max_acknowledgement_gap)
+    gap_end_time_ = now;
   if (!limit_) return;
   // A queue that is further behind tolerates more delay, and so takes capacity from those of other ingests.
   const Duration target_delay =
@@ -74,11 +83,13 @@ void SendQueue::send_units() {
     if (can_send(*stream)) waiting.push_back(stream);
   }
   const auto batch_size = static_cast<double>(max_batch_size);
-  min_limit_ = std::max(
-      2 * batch_size,
-      unit_rate * to_seconds(conditions_.has_cutoff ? max_commit_queue_time : min_in_flight_duration));
+  const Duration min_duration =
+      min_in_flight_duration + (conditions_.has_cutoff ? get_target_delay(conditions_.lag) : 0us);
+  min_limit_ = std::max(2 * batch_size, unit_rate * to_seconds(min_duration));
   const double headroom = unit_rate * to_seconds(headroom_duration) + batch_size;
-  const double limit = std::max(limit_.value_or(headroom), min_limit_);
+  // An announcement alone does not show that the mergers carry less than they have in flight.
+  if (!limit_) limit_ = std::max(static_cast<double>(in_flight_count), headroom);
+  const double limit = std::max(*limit_, min_limit_);
   while (!waiting.empty() && static_cast<double>(in_flight_count) + batch_size <= limit) {
     const auto next = std::ranges::max_element(waiting, {}, get_send_priority);
     in_flight_count += (*next)->send_deferred_units((*next)->count_units_in(batch_duration));

@@ -3,7 +3,6 @@
 #include <optional>
 #include <vector>
 
-#include "base/core/timing.h"
 #include "base/net/runtime.h"
 #include "protocol/peer/stream_messages.h"
 
@@ -34,8 +33,8 @@ class SendQueue {
   void schedule_send() { timer_->start_at(runtime_.now()); }
   /// A unit has been acknowledged `delay` after it was sent.
   void record_acknowledgement(Duration delay, Duration round_trip_time);
-  /// The leader has acknowledged nothing lately.
-  bool is_blocked() const { return runtime_.now() - acknowledgement_time_ > default_timing.silence_timeout; }
+  /// The acknowledgements have stopped suddenly. Those of a slow leader have repeated gaps instead.
+  bool is_blocked() const;
   bool waits_for_disk() const {
     return conditions_.lag.lacks_disk_bandwidth && !conditions_.lag.is_overrunning;
   }
@@ -51,7 +50,9 @@ class SendQueue {
   std::optional<double> limit_;
   double min_limit_ = 0;
   Duration max_backlog_{};
-  Instant acknowledgement_time_;
+  std::optional<Instant> acknowledgement_time_;
+  /// When the last long gap between acknowledgements ended.
+  Instant gap_end_time_;
 };
 
 }  // namespace tracksplit
