@@ -28,6 +28,11 @@ Duration round_to_duration(double microseconds) {
   return Duration(std::llround(std::min<double>(microseconds, max_wait_time.count())));
 }
 
+/// The gaps and delays of a viewer whose link changes are not the cluster's.
+ViewerKind get_viewer_kind(const ViewerGroup& group) {
+  return group.read_kbps || group.link_kbps.size() > 1 ? ViewerKind::slow_reader : ViewerKind::audience;
+}
+
 }  // namespace
 
 double SeededRandom::draw_uniform() {
@@ -75,6 +80,16 @@ AudienceViewer::AudienceViewer(LoadContext& context, const OutputPicker& picker,
       if (session_ && session_->viewer != nullptr) session_->viewer->set_reading_paused(false);
     });
   }
+  if (const ViewerGroup& group = picker.get_group(); group.is_adaptive()) {
+    link_ = std::make_unique<ShapedLink>(context.runtime, group.link_kbps, group.link_step,
+                                         context.clock.origin + start_time,
+                                         context.recorder.measurements.adaptation.connection_count);
+  }
+}
+
+Runtime& AudienceViewer::get_viewer_runtime() {
+  if (link_ != nullptr) return *link_;
+  return picker_.get_group().is_browser ? browser_runtime_ : context_.runtime;
 }
 
 void AudienceViewer::start_session() {
@@ -88,14 +103,14 @@ void AudienceViewer::start_session() {
 
   const ChannelModel& channel = plan.channels[*channel_index];
   const size_t language = picker_.pick_language(random_, channel);
-  session_.emplace(context_.recorder, channel, language,
-                   group.read_kbps ? ViewerKind::slow_reader : ViewerKind::audience, now);
+  session_.emplace(context_.recorder, channel, language, get_viewer_kind(group), now);
   session_->viewer = std::make_unique<Viewer>(
-      group.is_browser ? browser_runtime_ : context_.runtime,
+      get_viewer_runtime(),
       ViewerOptions{.addresses = get_edge_addresses(),
                     .channel = channel.get_name(),
                     .language = channel.get_group().languages[language],
-                    .wait_for_channel = true},
+                    .wait_for_channel = true,
+                    .is_adaptive = group.is_adaptive()},
       Viewer::Handlers{
           .on_accepted = std::bind_front(&AudienceViewer::handle_accepted, this),
           .on_bundle =
@@ -108,7 +123,8 @@ void AudienceViewer::start_session() {
           .on_suspension =
               [this](const ChannelSuspension& suspension) {
                 session_->meter.handle_suspension(!suspension.reason.empty(), context_.clock.now());
-              }});
+              },
+          .on_skip = [this](const BundlesSkipped& skipped) { session_->renditions->handle_skip(skipped); }});
 
   Duration end_time = group.stop.value_or(unbounded_time);
   if (group.mean_session) {
@@ -131,7 +147,12 @@ std::vector<std::string> AudienceViewer::get_edge_addresses() const {
 
 void AudienceViewer::handle_accepted(const WatchAccepted& accepted, const std::string& address) {
   Session& session = *session_;
-  if (accepted.cursor.incarnation != session.stream.get_cursor().incarnation) {
+  const bool is_new_incarnation = accepted.cursor.incarnation != session.stream.get_cursor().incarnation;
+  if (is_new_incarnation && link_ != nullptr) {
+    session.renditions = std::make_unique<RenditionChecker>(session.channel, session.language_index,
+                                                            session.meter.get_subject(), session.stream,
+                                                            context_.recorder.measurements);
+  } else if (is_new_incarnation) {
     session.history.emplace(
         context_.recorder.histories,
         HistoryKey{session.channel.get_index(), session.language_index, accepted.cursor.incarnation},
@@ -143,8 +164,10 @@ void AudienceViewer::handle_accepted(const WatchAccepted& accepted, const std::s
 
 void AudienceViewer::handle_bundle(const Bundle& bundle) {
   const Duration now = context_.clock.now();
+  if (session_->renditions != nullptr)
+    session_->renditions->check_bundle(bundle, session_->viewer->get_rendition());
   raise_maximum(context_.recorder.measurements.skew, session_->stream.check_bundle(bundle));
-  session_->history->check_bundle(bundle);
+  if (session_->history) session_->history->check_bundle(bundle);
   session_->meter.handle_bundle(bundle, now);
   if (read_timer_ != nullptr) throttle_reading(bundle, now);
 }
@@ -179,7 +202,9 @@ void AudienceViewer::update_addresses() {
 }
 
 bool AudienceViewer::is_drained() const {
-  if (!session_ || session_->viewer == nullptr || read_timer_ != nullptr) return true;
+  if (!session_ || session_->viewer == nullptr ||
+      get_viewer_kind(picker_.get_group()) == ViewerKind::slow_reader)
+    return true;
   return session_->channel.is_abandoned();
 }
 

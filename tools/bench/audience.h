@@ -1,7 +1,8 @@
 #pragma once
 
 #include "bench/load_context.h"
-#include "bench/stream_checker.h"
+#include "bench/rendition_checker.h"
+#include "bench/shaped_link.h"
 #include "bench/viewer_meter.h"
 #include "browser_client/browser_runtime.h"
 #include "client/viewer.h"
@@ -61,11 +62,14 @@ class AudienceViewer final : public LoadClient {
     uint32_t language_index;
     ViewerMeter meter;
     StreamChecker stream;
+    /// An accepted viewer has one of these two.
     std::optional<HistoryChecker> history;
+    std::unique_ptr<RenditionChecker> renditions;
     /// Null after a final refusal; the session then lasts as a gap.
     std::unique_ptr<Viewer> viewer;
   };
 
+  Runtime& get_viewer_runtime();
   void start_session();
   void end_session();
   std::vector<std::string> get_edge_addresses() const;
@@ -83,6 +87,8 @@ class AudienceViewer final : public LoadClient {
   std::unique_ptr<Timer> session_timer_;
   /// Slow readers only.
   std::unique_ptr<Timer> read_timer_;
+  /// Adaptive viewers only.
+  std::unique_ptr<ShapedLink> link_;
   std::optional<Session> session_;
 };
 

@@ -39,6 +39,7 @@ class ChannelModel {
   Duration get_start_time() const { return start_; }
   Duration get_stop_time() const { return stop_; }
   bool is_live_at(Duration time) const { return start_ <= time && time < stop_; }
+  bool has_lower_renditions() const { return scenario_.work.video.has_lower_renditions; }
   ChannelRequest make_request() const;
   /// The request of the session that takes over at the group's restart.
   ChannelRequest make_restart_request() const;

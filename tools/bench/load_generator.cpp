@@ -232,6 +232,8 @@ LoadGenerator::LoadGenerator(const RunPlan& plan, ClusterState& cluster, const L
 
   core_count = 0;
   visit_viewers(plan.scenario, shard, [&](size_t group_index, uint64_t, Duration) {
+    if (options.credentials && plan.scenario.viewers[group_index].is_adaptive())
+      throw std::invalid_argument("viewers with link_kbps do not support --credentials");
     core_count +=
         estimate_stream_cores(plan.channels[plan.scenario.viewers[group_index].channel.value_or(0)]);
   });

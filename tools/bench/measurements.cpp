@@ -2,6 +2,14 @@
 
 namespace tracksplit::bench {
 
+void AdaptationCounts::merge(const AdaptationCounts& other) {
+  for (size_t index = 0; index < bundle_counts.size(); ++index)
+    bundle_counts[index] += other.bundle_counts[index];
+  change_count += other.change_count;
+  skipped_bundle_count += other.skipped_bundle_count;
+  connection_count += other.connection_count;
+}
+
 void Measurements::merge(const Measurements& other) {
   using Self = Measurements;
   violations.merge(other.violations);
@@ -25,6 +33,7 @@ void Measurements::merge(const Measurements& other) {
   }
   for (const auto& [index, histogram] : other.stalled_channel_delays)
     stalled_channel_delays[index].merge(histogram);
+  adaptation.merge(other.adaptation);
   gaps.merge(other.gaps);
   for (const auto& [edge, frames] : other.edge_frames) {
     edge_frames[edge].total_count += frames.total_count;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/rendition_index.h"
 #include "bench/gap_log.h"
 #include "bench/histogram.h"
 #include "bench/violations.h"
@@ -17,6 +18,17 @@ struct FaultMeasurements {
 struct EdgeFrames {
   uint64_t total_count = 0;
   uint64_t late_count = 0;
+};
+
+/// Of the viewers on shaped links.
+struct AdaptationCounts {
+  void merge(const AdaptationCounts& other);
+
+  /// By rendition, and last those of audio alone.
+  std::array<uint64_t, max_rendition_count + 1> bundle_counts{};
+  uint64_t change_count = 0;
+  uint64_t skipped_bundle_count = 0;
+  uint64_t connection_count = 0;
 };
 
 /// What the clients of one thread, one process or one whole run observed.
@@ -62,6 +74,7 @@ struct Measurements {
   /// The part of `added_delay` from each channel that has stalled, by channel index.
   std::map<uint32_t, Histogram> stalled_channel_delays;
 
+  AdaptationCounts adaptation;
   GapLog gaps;
   /// By the edge's address.
   std::map<std::string, EdgeFrames> edge_frames;

@@ -20,6 +20,7 @@ toml::table make_work_table(const SyntheticWork& work, Source source) {
                     {"burst_duration_ms", to_milliseconds(work.burst_duration)},
                     {"burst_mean_interval_s", to_seconds(work.burst_mean_interval)}};
   // Released servers reject these keys.
+  if (work.has_lower_renditions) table.insert("lower_renditions", true);
   if (work.sentence_duration > 0us) {
     table.insert("sentence_duration_ms", to_milliseconds(work.sentence_duration));
     table.insert("sentence_interval_ms", to_milliseconds(work.sentence_interval));

@@ -62,6 +62,17 @@ void add_client_metrics(Json& report, const Measurements& measured) {
   });
 }
 
+Json describe_adaptation(const AdaptationCounts& counts) {
+  const auto& [best_count, middle_count, lowest_count, audio_only_count] = counts.bundle_counts;
+  return {{"best_bundle_count", best_count},
+          {"middle_bundle_count", middle_count},
+          {"lowest_bundle_count", lowest_count},
+          {"audio_only_bundle_count", audio_only_count},
+          {"skipped_bundle_count", counts.skipped_bundle_count},
+          {"change_count", counts.change_count},
+          {"connection_count", counts.connection_count}};
+}
+
 Json describe_fault(const ScenarioFault& spec, const FaultOutcome& outcome,
                     const FaultMeasurements& measured) {
   Json role = spec.role ? Json(role_names[to_integer(*spec.role)]) : Json();
@@ -173,6 +184,7 @@ Json make_report(const RunPlan& plan, const RunRecord& record, bool applies_expe
               {"failures", record.failures}};
   add_violations(report, record.measurements.violations);
   add_client_metrics(report, record.measurements);
+  report["adaptation"] = describe_adaptation(record.measurements.adaptation);
   add_usage_metrics(report, plan, record);
   report["audited_unit_count"] = to_metric(record.audited_unit_count);
   report["shard_count"] = record.shard.count;

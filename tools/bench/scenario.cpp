@@ -141,6 +141,10 @@ ViewerGroup read_viewer_group(const ConfigTable& table, const Scenario& scenario
   read_optional(table, "mean_session_s", group.mean_session, 1ms);
   read_optional(table, "read_kbps", group.read_kbps, 0.0, 1e9);
   table.read("browser", group.is_browser);
+  table.read("link_kbps", group.link_kbps, 0, 1e9);
+  table.read("link_step_s", group.link_step, 1ms);
+  if (group.is_adaptive() && (group.is_browser || group.read_kbps))
+    table.reject_key("link_kbps", "cannot be combined with browser or read_kbps");
   return group;
 }
 

@@ -88,6 +88,11 @@ struct ViewerGroup {
   std::optional<double> read_kbps;
   std::optional<Duration> stop;
   bool is_browser = false;
+  /// The rates of each viewer's own link, each for `link_step`, in a cycle. Such viewers are adaptive.
+  std::vector<double> link_kbps;
+  Duration link_step = 30s;
+
+  bool is_adaptive() const { return !link_kbps.empty(); }
 };
 
 /// Indexed by FaultAction.

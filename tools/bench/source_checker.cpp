@@ -1,15 +1,16 @@
 #include "bench/source_checker.h"
 
 #include "adapters/stage/synthetic_payload.h"
+#include "adapters/stage/synthetic_renditions.h"
 
 namespace tracksplit::bench {
 
-bool SourceChecker::check_bundle(const Bundle& bundle) {
+bool SourceChecker::check_bundle(const Bundle& bundle, RenditionIndex rendition) {
   bool is_known = true;
   const auto check_units = [&](const std::vector<OutputUnit>& units, Source source, Stage stage) {
     for (const OutputUnit& output : units) {
       if (check_identity(output.unit, source)) {
-        check_content(output, stage);
+        check_content(output, stage, rendition);
       } else {
         is_known = false;
       }
@@ -18,7 +19,7 @@ bool SourceChecker::check_bundle(const Bundle& bundle) {
   check_units(bundle.video.frames, Source::video, Stage::video);
   check_units(bundle.audio.packets, Source::audio, Stage::translate);
   check_units(bundle.audio.captions, Source::audio, Stage::captions);
-  check_pairing(bundle);
+  if (rendition != audio_only_rendition) check_pairing(bundle);
   return is_known;
 }
 
@@ -69,16 +70,22 @@ void SourceChecker::check_pairing(const Bundle& bundle) {
   last_pairing_end_ = end;
 }
 
-void SourceChecker::check_content(const OutputUnit& output, Stage stage) {
+void SourceChecker::check_content(const OutputUnit& output, Stage stage, RenditionIndex rendition) {
   const Unit& unit = output.unit;
   const EpochChain epochs{get_stage_epoch(output, 0), get_stage_epoch(output, 1)};
   auto& recent = recent_epochs_[to_integer(stage)];
   if (epochs != recent[0]) recent = {epochs, recent[0]};
   if (stage == Stage::captions && epochs[1] == Epoch{} && unit.payload.empty()) return;
 
+  const bool is_rendered = stage == Stage::video && epochs[0] != Epoch{};
+  const bool is_lower = is_rendered && channel_.has_lower_renditions() && rendition != best_rendition &&
+                        rendition < max_rendition_count;
+  const size_t size =
+      is_lower ? compute_rendition_size(rendition, unit.get_duration(), unit.has_flag(unit_flags::keyframe))
+               : channel_.get_payload_size(unit.source, unit.sequence);
   const auto matches_key = [&](uint64_t key) {
-    return unit.payload.size() == channel_.get_payload_size(unit.source, unit.sequence) &&
-           matches_keystream(key, unit.payload);
+    return unit.payload.size() == size &&
+           matches_keystream(is_lower ? derive_rendition_key(key, rendition) : key, unit.payload);
   };
   const auto matches = [&](const EpochChain& candidate) {
     return matches_key(compute_payload_key(stage, unit.sequence, candidate));
@@ -90,7 +97,6 @@ void SourceChecker::check_content(const OutputUnit& output, Stage stage) {
   };
   if (stage == Stage::translate && output.epochs.size() == 1 && channel_.is_translated(language_index_))
     report(Violation::unmarked_fallback, "does not list its translation");
-  const bool is_rendered = stage == Stage::video && epochs[0] != Epoch{};
   if (matches(epochs)) {
     if (is_rendered && output.fallback_reason != FallbackReason::none)
       report(Violation::unmarked_fallback, "has its analysis but is marked");

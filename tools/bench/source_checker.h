@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/rendition_index.h"
 #include "bench/channel_model.h"
 #include "bench/stream_checker.h"
 
@@ -17,7 +18,7 @@ class SourceChecker {
         violations_(violations) {}
 
   /// Returns false if the bundle has a unit that the source never sent.
-  bool check_bundle(const Bundle& bundle);
+  bool check_bundle(const Bundle& bundle, RenditionIndex rendition = best_rendition);
 
  private:
   /// The epochs of a unit's first and second stage.
@@ -25,7 +26,7 @@ class SourceChecker {
 
   bool check_identity(const Unit& unit, Source source);
   void check_pairing(const Bundle& bundle);
-  void check_content(const OutputUnit& output, Stage stage);
+  void check_content(const OutputUnit& output, Stage stage, RenditionIndex rendition);
   uint64_t compute_payload_key(Stage stage, uint64_t sequence, const EpochChain& epochs);
   uint64_t compute_decoder_state(uint64_t sequence);
 

@@ -22,6 +22,13 @@ class StreamChecker {
   void handle_accepted(const Cursor& cursor);
   /// Returns the largest distance between the bundle's frame and its packets, if it has both.
   std::optional<Duration> check_bundle(const Bundle& bundle);
+  /// The next video must start with a keyframe.
+  void reset_decoder() { reference_.reset(); }
+  /// The edge has announced that it omits the next `bundle_count` bundles.
+  void skip_bundles(uint64_t bundle_count) {
+    cursor_.next_bundle += bundle_count;
+    reset_decoder();
+  }
 
   const Cursor& get_cursor() const { return cursor_; }
 

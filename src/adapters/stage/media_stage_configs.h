@@ -3,6 +3,7 @@
 // The stages of the default pipeline for MediaFormat::h264_aac. docs/integrating/stages.md gives the measured
 // costs from which the reservations here come.
 
+#include "adapters/stage/synthetic_work.h"
 #include "base/core/channel_config.h"
 
 namespace tracksplit {
@@ -25,6 +26,8 @@ struct LowerRendition {
 
 /// Of `face_blur` and `render`. With audio, they fit in 80% of 1 Mbit/s and of 400 kbit/s.
 inline constexpr std::array<LowerRendition, 2> lower_renditions{{{360, 520}, {180, 140}}};
+/// A viewer starts or moves down at the lowest rendition's last keyframe, on a link of a few hundred kbit/s.
+inline constexpr Duration lowest_keyframe_interval = 490ms;
 
 inline constexpr Duration face_blur_cpu_per_megapixel = 14ms;
 /// 1080p at 60 frames/s. Decoding and detection share one thread, which sets the limit.
@@ -59,10 +62,11 @@ inline StageConfig get_translate_config() {
 
 /// What the stage's results may have beyond the best rendition.
 inline int get_lower_rendition_kbps(const StageConfig& stage, PictureSize size) {
-  if (stage.kind != get_face_blur_config().kind && stage.kind != "render") return 0;
+  const bool is_synthetic = has_synthetic_renditions(stage);
+  if (!is_synthetic && stage.kind != get_face_blur_config().kind && stage.kind != "render") return 0;
   int kbps = 0;
   for (const LowerRendition& rendition : lower_renditions)
-    kbps += rendition.applies_to(size.width, size.height) ? rendition.max_kbps : 0;
+    kbps += is_synthetic || rendition.applies_to(size.width, size.height) ? rendition.max_kbps : 0;
   return kbps;
 }
 

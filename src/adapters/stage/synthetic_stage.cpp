@@ -7,6 +7,7 @@
 
 #include "adapters/stage/synthetic_cpu.h"
 #include "adapters/stage/synthetic_payload.h"
+#include "adapters/stage/synthetic_renditions.h"
 #include "adapters/stage/synthetic_work.h"
 #include "base/core/checksum.h"
 
@@ -176,8 +177,11 @@ class SyntheticStage final : public Stage {
     if (task->input.has_flag(unit_flags::withheld)) task->result.flags |= unit_flags::repeated;
     if (is_video_ && !std::exchange(has_started_output_, true)) task->result.flags |= unit_flags::keyframe;
     if (work_.has_sentences()) mark_sentence(*task, slowdown);
+    const bool is_keyframe = (task->result.flags & unit_flags::keyframe) != 0;
     // Allocated on the thread that frees it, which keeps the allocator's fast path.
-    task->result.payload = Bytes::allocate(task->input.payload.size());
+    task->result.payload = work_.has_lower_renditions
+                               ? rendition_encoder_.encode_frame(task->input, *task->result_key, is_keyframe)
+                               : Bytes::allocate(task->input.payload.size());
     return task;
   }
 
@@ -249,6 +253,7 @@ class SyntheticStage final : public Stage {
   const double rank_per_cost_;
   const std::shared_ptr<StageHandle> handle_ = std::make_shared<StageHandle>();
   uint64_t digest_ = 0;
+  SyntheticRenditionEncoder rendition_encoder_;
   /// The frames of other lanes are decoded in the task of the next own frame.
   Duration deferred_decode_cpu_{};
   Instant next_rank_;
@@ -278,7 +283,7 @@ void UnitTask::run() {
   // The input shares a receive buffer, which must not stay allocated during the delay.
   const Unit unit = std::move(input);
   is_input_valid = has_valid_checksum(unit);
-  if (result_key) fill_keystream(*result_key, {result.payload.get_writable_data(), result.payload.size()});
+  if (result_key) fill_keystream(*result_key, {result.payload.get_writable_data(), unit.payload.size()});
   result.checksum = compute_checksum(result.payload);
 }
 

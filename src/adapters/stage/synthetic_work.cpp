@@ -31,6 +31,7 @@ constexpr std::array duration_fields{
 };
 
 constexpr Duration max_field_value = 24h;
+constexpr std::string_view renditions_key = "lower_renditions";
 
 /// Separates the random draws that share a track key.
 enum class Draw : uint8_t { jitter, first_burst, last_burst };
@@ -78,6 +79,7 @@ StageConfig make_synthetic_stage_config(const SyntheticWork& work) {
   const Duration answer_time = work.cpu + work.delay + work.jitter +
                                (work.has_bursts() ? work.burst_delay : 0us) +
                                (work.has_sentences() ? work.sentence_latency : 0us);
+  if (work.has_lower_renditions) parameters[std::string(renditions_key)] = true;
   return {.kind = std::string(synthetic_stage_kind),
           .parameters = parameters.dump(),
           .cpu_per_unit = work.cpu,
@@ -95,6 +97,10 @@ SyntheticWork parse_synthetic_work(const std::string& parameters) {
     if (key == "seed") {
       if (!value.is_number_integer()) throw std::invalid_argument("synthetic stage seed is not an integer");
       work.seed = value.get<uint64_t>();
+    } else if (key == renditions_key) {
+      if (!value.is_boolean())
+        throw std::invalid_argument(fmt::format("synthetic stage parameter {} is not a boolean", key));
+      work.has_lower_renditions = value.get<bool>();
     } else if (field == duration_fields.end()) {
       throw std::invalid_argument(fmt::format("unknown synthetic stage parameter {:?}", key));
     } else if (!value.is_number_unsigned() || value.get<uint64_t>() > uint64_t{max_field_value.count()}) {
@@ -105,6 +111,10 @@ SyntheticWork parse_synthetic_work(const std::string& parameters) {
     }
   }
   return work;
+}
+
+bool has_synthetic_renditions(const StageConfig& stage) {
+  return stage.kind == synthetic_stage_kind && stage.parameters.find(renditions_key) != std::string::npos;
 }
 
 Duration compute_synthetic_delay(const SyntheticWork& work, uint64_t track_key, SourceTime timestamp) {

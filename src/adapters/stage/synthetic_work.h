@@ -36,6 +36,8 @@ struct SyntheticWork {
   /// If nonzero, this is a sentence stage. It answers a sentence's units at once as `continued`, except for
   /// the last, which takes this much longer, as a service would.
   Duration sentence_latency{};
+  /// Video results also have the renditions of synthetic_renditions.h.
+  bool has_lower_renditions = false;
 
   bool has_bursts() const { return burst_mean_interval > 0us && burst_duration > 0us; }
   bool has_sentences() const { return sentence_duration > 0us && sentence_latency > 0us; }
@@ -50,6 +52,10 @@ StageConfig make_synthetic_stage_config(const SyntheticWork& work);
 
 /// Parses StageConfig::parameters. Throws std::invalid_argument that names an unknown or invalid key.
 SyntheticWork parse_synthetic_work(const std::string& parameters);
+
+/// Whether make_synthetic_stage_config made `stage` with lower renditions. Placement calls it for every
+/// track, so it does not parse the parameters.
+bool has_synthetic_renditions(const StageConfig& stage);
 
 /// Returns the delay, jitter and burst delay of the unit at `timestamp`, without `work.cpu`, in constant
 /// time. `track_key` comes from derive_track_key.

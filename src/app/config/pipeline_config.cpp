@@ -113,7 +113,9 @@ void read_synthetic_work(const ConfigTable& table, Source source, SyntheticWork&
   table.read("sentence_interval_ms", work.sentence_interval);
   if (source == Source::audio) table.read("sentence_latency_ms", work.sentence_latency, 0us, max_stage_time);
   table.read("startup_ms", work.startup, 0us, max_stage_time);
-  if (source == Source::video) table.read("decode_cpu_us", work.decode_cpu, 0us, max_stage_time);
+  if (source != Source::video) return;
+  table.read("decode_cpu_us", work.decode_cpu, 0us, max_stage_time);
+  table.read("lower_renditions", work.has_lower_renditions);
 }
 
 std::vector<PipelineConfig> read_pipelines(const ConfigTable& root) {

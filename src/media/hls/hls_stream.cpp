@@ -195,7 +195,7 @@ void HlsStream::add_bundle(size_t output_index, const Bundle& bundle) {
 }
 
 std::vector<Bundle> HlsStream::split_video(const Bundle& bundle) {
-  const auto videos = h264::split_renditions(bundle.video);
+  const auto videos = split_renditions(bundle.video, h264::split_frame);
   while (video_renditions_.size() < videos.size()) {
     add_video_rendition(bundle.index - early_bundles_.size());
     for (const Bundle& early : early_bundles_) renditions_.back().rendition.add_bundle(early);

@@ -8,8 +8,6 @@
 namespace tracksplit {
 namespace {
 
-/// A viewer starts or moves down at the lowest rendition's last keyframe, on a link of a few hundred kbit/s.
-constexpr Duration lowest_keyframe_interval = 490ms;
 /// Bounds a keyframe's time on a link that just carries its rendition.
 constexpr Duration rate_buffer_duration = 400ms;
 

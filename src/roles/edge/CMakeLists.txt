@@ -1,1 +1,1 @@
-add_component(edge tracksplit_cmaf tracksplit_directory tracksplit_http tracksplit_status)
+add_component(edge tracksplit_cmaf tracksplit_directory tracksplit_http tracksplit_stage tracksplit_status)

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "adapters/stage/synthetic_renditions.h"
 #include "base/core/checksum.h"
 #include "media/h264/renditions.h"
 
@@ -77,6 +78,9 @@ bool BundleCache::add_video(const EncodedVideoPart& part, Instant now) {
               .is_join_point = part.is_join_point,
               .frame_prefixes = std::vector<Bytes>(outputs_.size())};
   split_video(entry, part);
+  for (RenditionIndex index = 0; index < max_rendition_count && !entry.has_replay; ++index)
+    video_sizes_[index] += entry.get_video(index).size();
+  video_duration_ += entry.frame_duration;
   byte_count_ += entries_.emplace_back(std::move(entry)).get_video_size();
   for (size_t index = 0; index < outputs_.size() && part.is_join_point; ++index) {
     // The cache's first join point applies before its release, because new viewers have no earlier one.
@@ -94,9 +98,10 @@ void BundleCache::split_video(Entry& entry, const EncodedVideoPart& part) {
   entry.video = part.is_private ? encode_to_bytes(video) : Bytes::copy_from(part.body.bytes.as_text());
   if (video.frames.empty()) return;
   entry.frame_duration = video.frames.back().unit.get_duration();
+  entry.has_replay = video.frames.size() > 1;
   if (video.is_independent()) entry.keyframes.set();
-  if (format_ != MediaFormat::h264_aac) return;
-  const auto renditions = h264::split_renditions(video);
+  const VideoRenditions renditions =
+      split_renditions(video, format_ == MediaFormat::h264_aac ? h264::split_frame : split_synthetic_frame);
   lowest_rendition_ = std::max<size_t>(renditions.size(), 1) - 1;
   if (renditions.empty()) return;
   entry.other_videos.push_back(std::exchange(entry.video, encode_to_bytes(renditions.front())));
@@ -121,6 +126,7 @@ bool BundleCache::add_audio(const EncodedAudioPart& part) {
   Bytes& prefix = entry.frame_prefixes[part.output_index];
   prefix = encode_frame_prefix(part.index, part.body.bytes, entry.video.size());
   byte_count_ += prefix.size();
+  output.prefix_size += prefix.size();
   ++output.received_end;
   return true;
 }
@@ -157,7 +163,13 @@ void BundleCache::evict_bundles(Instant now, Duration duration) {
     const bool is_expired = first_index_ < join_point && entry.last_release_time + duration <= now;
     if (!is_expired && byte_count_ <= max_byte_count && entries_.size() <= max_entry_count) return;
     byte_count_ -= entry.get_video_size();
-    for (const Bytes& prefix : entry.frame_prefixes) byte_count_ -= prefix.size();
+    for (RenditionIndex index = 0; index < max_rendition_count && !entry.has_replay; ++index)
+      video_sizes_[index] -= entry.get_video(index).size();
+    video_duration_ -= entry.frame_duration;
+    for (size_t index = 0; index < outputs_.size(); ++index) {
+      byte_count_ -= entry.frame_prefixes[index].size();
+      outputs_[index].prefix_size -= entry.frame_prefixes[index].size();
+    }
   }
   TRACKSPLIT_CHECK(!entries_.empty() || byte_count_ == 0);
 }
@@ -199,13 +211,11 @@ std::optional<BundleIndex> BundleCache::find_keyframe(RenditionIndex rendition, 
 }
 
 double BundleCache::get_byte_rate(size_t output_index, RenditionIndex rendition) const {
-  size_t size = 0;
-  Duration duration{};
-  for (const Entry& entry : entries_) {
-    size += entry.frame_prefixes[output_index].size() + entry.get_video(rendition).size();
-    duration += entry.frame_duration;
-  }
-  return duration > 0us ? static_cast<double>(size) / to_seconds(duration) : 0;
+  if (video_duration_ == 0us) return 0;
+  const size_t video_size = rendition == audio_only_rendition
+                                ? entries_.size() * entries_.front().get_video(rendition).size()
+                                : video_sizes_.at(rendition);
+  return static_cast<double>(outputs_[output_index].prefix_size + video_size) / to_seconds(video_duration_);
 }
 
 bool BundleCache::is_untranslated(size_t output_index) const {

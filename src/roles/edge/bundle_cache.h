@@ -35,6 +35,8 @@ class BundleCache {
     bool is_join_point = false;
     /// By rendition: the video is decodable without earlier bundles.
     std::bitset<max_rendition_count> keyframes;
+    /// The video starts with decode-only frames, as after the takeover by a duplicate.
+    bool has_replay = false;
     /// Zero without a frame.
     Duration frame_duration{};
     /// The best rendition's encoded BundleVideo, shared by all outputs. Private pictures have been removed.
@@ -90,7 +92,7 @@ class BundleCache {
   std::optional<BundleIndex> find_keyframe(RenditionIndex rendition, BundleRange range) const;
   /// Of the last frame.
   RenditionIndex get_lowest_rendition() const { return lowest_rendition_; }
-  /// The mean bytes per second of the output's cached bundles; zero without video.
+  /// The mean bytes per second of the output's cached bundles, apart from replays; zero without video.
   double get_byte_rate(size_t output_index, RenditionIndex rendition) const;
   size_t get_byte_count() const { return byte_count_; }
 
@@ -101,6 +103,8 @@ class BundleCache {
     BundleIndex received_end = 0;
     BundleIndex released_end = 0;
     BundleIndex join_point = no_join_point;
+    /// The sum of the cached frame prefixes.
+    size_t prefix_size = 0;
   };
 
   Instant get_release_time(const Entry& entry, size_t output_index) const {
@@ -117,6 +121,9 @@ class BundleCache {
   std::vector<Duration> output_delays_;
   BundleIndex backlog_end_ = 0;
   size_t byte_count_ = 0;
+  /// Sums over `entries_`; the first by rendition.
+  std::array<size_t, max_rendition_count> video_sizes_{};
+  Duration video_duration_{};
 };
 
 }  // namespace tracksplit

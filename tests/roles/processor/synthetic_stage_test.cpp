@@ -1,3 +1,5 @@
+#include "adapters/stage/media_stage_configs.h"
+#include "adapters/stage/synthetic_renditions.h"
 #include "roles/processor/processor_fixture.h"
 
 namespace tracksplit {
@@ -41,6 +43,31 @@ TEST(SyntheticStage, VideoResultsMatchTheCheckersRecomputation) {
                                                    {Position{3}, 0},
                                                    {Position{4}, unit_flags::keyframe},
                                                    {Position{5}, 0}}));
+}
+
+TEST(SyntheticStage, LowerRenditionsStayWithinTheirReservation) {
+  ProcessorCluster cluster;
+  const OfferLease offer = make_offer(1, {.has_lower_renditions = true});
+  ASSERT_EQ(cluster.merger.offer_lease(offer), "accepted");
+  for (Position position{}; position < Position{60}; ++position)
+    cluster.merger.send(make_work(offer, position, position == Position{} ? unit_flags::keyframe : 0));
+  cluster.simulation.run_for(100ms);
+  ASSERT_EQ(cluster.merger.results[offer.lease].size(), 60);
+  std::array<int, max_rendition_count> keyframe_counts{};
+  size_t appended_size = 0;
+  for (const auto& [time, result] : cluster.merger.results[offer.lease]) {
+    const FrameRenditions renditions =
+        split_synthetic_frame({.flags = result.flags, .payload = result.payload});
+    ASSERT_EQ(renditions.size(), max_rendition_count);
+    EXPECT_EQ(renditions[0].payload.size(), make_work(offer, result.position).unit.payload.size());
+    appended_size += result.payload.size() - renditions[0].payload.size();
+    for (size_t index = 0; index < renditions.size(); ++index)
+      keyframe_counts[index] += renditions[index].has_flag(unit_flags::keyframe) ? 1 : 0;
+  }
+  EXPECT_EQ(keyframe_counts, (std::array{1, 1, 4}));
+  const size_t reserved_size = size_t{2} * get_lower_rendition_kbps(offer.track.stage, {}) * 1000 / 8;
+  EXPECT_LE(appended_size, reserved_size);
+  EXPECT_GT(appended_size, reserved_size * 4 / 5);
 }
 
 TEST(SyntheticStage, AudioResultsDependOnTheirOwnInputAndArriveAfterTheirSeededDelay) {
