@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "base/core/timing.h"
+#include "client/server_connection.h"
 #include "protocol/client/client_messages.h"
 
 namespace tracksplit {
@@ -17,16 +17,30 @@ class LagEstimator {
     min_origin_ = std::min(min_origin_.value_or(origin) + (now - bundle_time_) / drift_divisor, origin);
     bundle_time_ = now;
     lag_ = origin - *min_origin_;
+    if (lag_ <= recovered_lag_) recovered_lag_ = Duration::max();
+  }
+
+  /// A silence has started a hedge. If the edge caused it, the backlog will arrive at once; otherwise the
+  /// link is full.
+  void add_suspicion() {
+    recovered_lag_ = std::min(recovered_lag_, std::max(lag_, 0us) + max_edge_silence / 2);
   }
 
   /// The edge had nothing to send, so the link did not cause the silence before or after the heartbeat.
   void add_heartbeat() {
     if (min_origin_) *min_origin_ += 2 * max_edge_silence;
     lag_ -= 2 * max_edge_silence;
+    recovered_lag_ = Duration::max();
   }
 
-  /// Zero within the variation of a stage's latency.
-  Duration get_lag() const { return lag_ < default_timing.silence_timeout ? 0us : lag_; }
+  /// By how much the link may extend a silence.
+  Duration get_allowance() const {
+    const Duration minimum = lag_ > recovered_lag_ ? full_link_allowance : 0us;
+    // A stage's latency varies by less than this.
+    if (lag_ < default_timing.silence_timeout) return minimum;
+    // The lag includes the link's queue, and a retransmission waits for at least two passes through that.
+    return std::clamp(2 * lag_, minimum, default_timing.close_timeout);
+  }
 
  private:
   /// The source's clock may be 1% slower than the viewer's.
@@ -36,6 +50,8 @@ class LagEstimator {
   std::optional<Instant> min_origin_;
   Instant bundle_time_;
   Duration lag_{};
+  /// The lag at which the backlog of a suspected silence has arrived.
+  Duration recovered_lag_ = Duration::max();
 };
 
 }  // namespace tracksplit

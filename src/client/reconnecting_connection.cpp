@@ -55,9 +55,9 @@ void ReconnectingConnection::mark_accepted(Duration extra_silence) {
   redirect_count_ = 0;
 }
 
-void ReconnectingConnection::set_lag(Duration lag) {
-  // The lag includes the link's queue, and a retransmission waits for at least two passes through that.
-  if (connection_ != nullptr) connection_->set_lag_allowance(std::min(2 * lag, default_timing.close_timeout));
+void ReconnectingConnection::set_lag_allowance(Duration allowance) {
+  handshake_allowance_ = std::min(allowance, full_link_allowance);
+  if (connection_ != nullptr) connection_->set_lag_allowance(allowance);
 }
 
 void ReconnectingConnection::retry_connection(const Error& cause) {
@@ -116,6 +116,7 @@ std::unique_ptr<ServerConnection> ReconnectingConnection::open(const std::string
       runtime_, address, kind_ == ClientKind::viewer ? max_edge_silence : max_ingest_silence,
       add_jitter(timeout, timeout / 8), jitter_, server_handlers_);
   if (is_reading_paused_) server->set_reading_paused(true);
+  server->set_lag_allowance(handshake_allowance_);
   server->send(Heartbeat{});
   handlers_.on_open(*server, redirect_count);
   return server;
@@ -228,6 +229,7 @@ void ReconnectingConnection::handle_hedge_refusal(const ServerConnection& hedge,
 
 void ReconnectingConnection::handle_suspicion(const ServerConnection& server) {
   record_failure(server.get_address());
+  if (&server == connection_.get() && handlers_.on_suspicion) handlers_.on_suspicion();
   if (&server == connection_.get() && hedge_cause_ == HedgeCause::none) hedge_cause_ = HedgeCause::silence;
   start_hedge({});
 }

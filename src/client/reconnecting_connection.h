@@ -27,6 +27,8 @@ class ReconnectingConnection {
     std::function<void(const Error& cause, bool is_from_server)> on_loss;
     /// Optional.
     std::function<void()> on_heartbeat;
+    /// Optional. The current connection is silent, so a hedge starts.
+    std::function<void()> on_suspicion;
   };
 
   enum class ClientKind : uint8_t {
@@ -50,8 +52,8 @@ class ReconnectingConnection {
   /// The server has accepted the request.
   /// `extra_silence` extends this connection's idle timeout.
   void mark_accepted(Duration extra_silence = {});
-  /// The client is behind by `lag`. Its link may be full, so the current connection may be silent for longer.
-  void set_lag(Duration lag);
+  /// The client's link may be full, so the current connection and later handshakes may be silent for longer.
+  void set_lag_allowance(Duration allowance);
   /// Continues with a hedge, follows the redirect of `cause`, or moves to the next address: at once the first
   /// time, then with backoff.
   void retry_connection(const Error& cause);
@@ -116,6 +118,7 @@ class ReconnectingConnection {
   std::map<std::string, Instant> failure_times_;
 
   bool is_reading_paused_ = false;
+  Duration handshake_allowance_{};
   /// Per address: the silence of one server says nothing about the load of the next.
   std::map<std::string, uint32_t> idle_timeout_counts_;
 };

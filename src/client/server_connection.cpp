@@ -69,6 +69,7 @@ void ServerConnection::handle_frame(const Frame& frame) {
   if (!path_jitter_)
     path_jitter_ = std::min((runtime_.get_observed_time() - silence_start_) / 4, max_path_jitter);
   record_silence();
+  last_frame_time_ = connection_->get_last_receive_time();
   if (frame.type == ServerBusy::type)
     busy_silence_ = std::clamp(decode<ServerBusy>(frame.body).extra_silence, 0us, max_extra_silence);
   if (is_suspected_ || frame.type == ServerBusy::type) restart_silence();
@@ -101,13 +102,18 @@ void ServerConnection::check_silence() {
     silence_start_ = std::min(receive_time - stall_total_, observed_time);
   }
   stall_total_ = runtime_.now() - observed_time;
-  const Duration silence = observed_time - silence_start_ - busy_silence_ - lag_allowance_;
+  // Only a slow link leaves a message incomplete for this long, and the lag shows only after the message.
+  const bool is_link_slow = receive_time - max_silence_ > last_frame_time_;
+  const Duration allowance = std::max(lag_allowance_, is_link_slow ? full_link_allowance : 0us);
+  const Duration silence = observed_time - silence_start_ - busy_silence_ - allowance;
   if (silence >= idle_timeout_)
     return handlers_.on_failure(*this, fmt::format("no data for {} ms", idle_timeout_ / 1ms), true);
 
   const Duration suspicion_timeout = get_suspicion_timeout();
   const bool was_suspected = std::exchange(is_suspected_, silence >= suspicion_timeout);
-  timer_->start_at(runtime_.now() + (is_suspected_ ? idle_timeout_ : suspicion_timeout) - silence);
+  const Duration delay = (is_suspected_ ? idle_timeout_ : suspicion_timeout) - silence;
+  // The allowance of an incomplete message ends with that message.
+  timer_->start_at(runtime_.now() + (is_link_slow ? std::min(delay, suspicion_timeout) : delay));
   if (is_suspected_ && !was_suspected) handlers_.on_suspicion(*this);
 }
 

@@ -5,6 +5,9 @@
 
 namespace tracksplit {
 
+/// A retransmission timeout behind the queue of a full link.
+inline constexpr Duration full_link_allowance = 1s;
+
 /// One connection of a client, and the detection of its server's silence.
 class ServerConnection {
  public:
@@ -63,6 +66,8 @@ class ServerConnection {
   bool is_suspected_ = false;
 
   Instant last_receive_time_;
+  /// The receive time of the last complete frame.
+  Instant last_frame_time_ = Instant::max();
   /// In observed time.
   Instant silence_start_;
   /// now() less the observed time, at the last check.

@@ -28,8 +28,9 @@ class Viewer::Impl {
                      .on_heartbeat =
                          [this] {
                            lag_.add_heartbeat();
-                           connection_.set_lag(lag_.get_lag());
-                         }},
+                           connection_.set_lag_allowance(lag_.get_allowance());
+                         },
+                     .on_suspicion = [this] { lag_.add_suspicion(); }},
                     ReconnectingConnection::ClientKind::viewer) {}
 
   void set_reading_paused(bool is_paused) { connection_.set_reading_paused(is_paused); }
@@ -71,7 +72,7 @@ class Viewer::Impl {
     ++options_.cursor->next_bundle;
     if (!bundle.video.frames.empty()) {
       lag_.add_bundle(runtime_.now(), bundle.video.frames.back().unit.timestamp);
-      connection_.set_lag(lag_.get_lag());
+      connection_.set_lag_allowance(lag_.get_allowance());
     }
     if (handlers_.on_bundle) handlers_.on_bundle(bundle);
   }
@@ -111,7 +112,7 @@ class Viewer::Impl {
     }
     options_.cursor = accepted.cursor;
     connection_.mark_accepted(accepted.write_interval);
-    connection_.set_lag(lag_.get_lag());
+    connection_.set_lag_allowance(lag_.get_allowance());
     // The edge repeats a suspension that still lasts.
     auto end_suspension = lifetime_.guard_callback([this] {
       if (is_suspended_) handle_message(ChannelSuspension{});

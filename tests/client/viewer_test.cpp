@@ -183,6 +183,43 @@ TEST_F(ViewerTest, DoesNotHedgeOnAFullLinkUntilItHasCaughtUp) {
   EXPECT_EQ(second.requests.size(), 1);
 }
 
+TEST_F(ViewerTest, HedgesOnceWhenItsLinkBecomesFull) {
+  start_viewer();
+  second.on_request = [](const WatchRequest&) {};
+  send_frames(10, 30ms);
+  send_frames(1, 150ms);
+  send_frames(5, 900ms);
+  EXPECT_EQ(second.requests.size(), 1);
+  EXPECT_TRUE(causes.empty());
+}
+
+TEST_F(ViewerTest, DoesNotHedgeAtALossWithinASlowMessage) {
+  start_viewer();
+  first.sends_heartbeats = false;
+  ByteQueue output;
+  write_frame(output, Bundle{.index = next_index});
+  const Bytes message = output.take_all();
+  for (size_t offset = 0; offset < message.size(); ++offset) {
+    simulation.run_for(offset == message.size() - 1 ? 900ms : 10ms);
+    ASSERT_TRUE(second.requests.empty());
+    first.connection->send_encoded(message.slice(offset, 1));
+  }
+  simulation.run_for(130ms);
+  EXPECT_EQ(second.requests.size(), 1);
+}
+
+TEST_F(ViewerTest, DoesNotHedgeAHandshakeOnAFullLink) {
+  start_viewer();
+  send_frames(40, 75ms);
+  second.host.pause();
+  first.connection->send(Error{.code = ErrorCode::too_slow});
+  simulation.run_for(1100ms);
+  second.host.resume();
+  simulation.run_for(5ms);
+  EXPECT_EQ(first.requests.size(), 1);
+  EXPECT_EQ(indexes.back(), next_index + 1);
+}
+
 TEST_F(ViewerTest, EndsASuspensionThatTheNextEdgeDoesNotRepeat) {
   start_viewer();
   first.connection->send(ChannelSuspension{"overload"});

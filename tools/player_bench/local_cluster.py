@@ -43,6 +43,10 @@ class LocalCluster:
         """Returns each node's address for `service`, such as http, admin or rtmp."""
         return dict(re.findall(rf"^(\S+) .*\b{service}=(\S+)", self._table, re.MULTILINE))
 
+    def list_client_addresses(self, role: str) -> list[str]:
+        """Returns the addresses for native clients of the ingests or the edges."""
+        return re.findall(rf"^{role}-\d+ +\d+ +\S+ +(\S+)", self._table, re.MULTILINE)
+
     def run_command(self, *arguments: str) -> str:
         return subprocess.check_output(
             [self._program, *arguments, f"--coordinators={self._coordinators}", *self._credentials_flags],

@@ -50,6 +50,8 @@ class LossyLink:
         self._loss_probability = loss_probability
         # Of each direction, behind a queue of MAX_QUEUE_S. It may change at any time, and 0 is an outage.
         self.rate_bps = multiprocessing.RawValue(ctypes.c_double, math.inf)
+        # The clients' ports that have sent a packet.
+        self.connection_count = multiprocessing.RawValue(ctypes.c_int, 0)
         self._descriptor = os.open("/dev/net/tun", os.O_RDWR)
         fcntl.ioctl(self._descriptor, TUNSETIFF,
                     struct.pack("16sH", DEVICE.encode(), IFF_TUN_WITHOUT_PACKET_INFO))
@@ -72,11 +74,16 @@ class LossyLink:
     def _relay_packets(self) -> None:
         packets: list[tuple[float, bytes]] = []
         queue_ends_s = {False: 0.0, True: 0.0}
+        client_ports = set()
         while True:
             timeout_s = max(0, packets[0][0] - time.monotonic()) if packets else None
             if select.select([self._descriptor], [], [], timeout_s)[0]:
                 packet = os.read(self._descriptor, 2048)
-                is_download = int.from_bytes(packet[SOURCE_PORT_BYTES]) in self._ports
+                source_port = int.from_bytes(packet[SOURCE_PORT_BYTES])
+                is_download = source_port in self._ports
+                if not is_download and source_port not in client_ports:
+                    client_ports.add(source_port)
+                    self.connection_count.value += 1
                 now_s, rate_bps = time.monotonic(), self.rate_bps.value
                 start_s = max(queue_ends_s[is_download], now_s)
                 if rate_bps and start_s - now_s < MAX_QUEUE_S and random.random() >= self._loss_probability:

@@ -38,7 +38,8 @@ def measure_period(session: ViewingSession, encoder: TimedEncoder, kbps: int,
     intervals_s = recording.get_intervals_s(start_s, end_s)
     pictures = [picture for picture in recording.pictures if picture.frame_index is not None]
     heights = Counter(picture.height for picture in pictures)
-    delays_s = sorted(recording.get_delays_s(encoder.origin_s)) or [math.nan]
+    # Without a new picture, the shown one is at least as old as the period.
+    delays_s = sorted(recording.get_delays_s(encoder.origin_s)) or [duration_s]
     expected_times_s = [each.display_time_s for each in pictures if each.height >= EXPECTED_HEIGHTS[kbps]]
     frozen_s = sum(interval for interval in intervals_s if interval > FREEZE_THRESHOLD_S)
     return {
