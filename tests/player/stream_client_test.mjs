@@ -51,6 +51,10 @@ globalThis.WebSocket = class {
     this.sendMessage(33, encodeInteger(8, index), encodeInteger(8, 0), encodeList([[flags, ...encodeInteger(12, 0)]]));
   }
 
+  sendRendition(rendition, roundTripMs = 0) {
+    this.sendMessage(25, rendition, encodeInteger(8, 1000 * roundTripMs));
+  }
+
   sendError(code, redirect = '', text = '') {
     this.sendMessage(1, encodeInteger(2, code), encodeString(text), encodeInteger(8, 0), encodeString(redirect));
   }
@@ -175,6 +179,15 @@ test('keeps its language and its connection if the token has expired before a sw
   assert.deepEqual([events, getOpenHosts()], [['kept fr', 1], ['a']]);
 });
 
+test('tells a revoked token from a wrong one, and does not retry', () => {
+  for (const [text, problem] of [['the token has been revoked', 'token-revoked'], ['bad signature', 'token-invalid']]) {
+    startClient();
+    sockets[0].sendError(UNAUTHORIZED, '', text);
+    mock.timers.tick(2000);
+    assert.deepEqual([events, getOpenHosts()], [[problem], []]);
+  }
+});
+
 test('starts when its token becomes valid', () => {
   startClient();
   sockets[0].sendError(UNAUTHORIZED, '', 'the token is not valid yet');
@@ -194,6 +207,36 @@ for (const [link, frameMs, keyframeMs, isBehind] of [['full', 80, 500, true], ['
     assert.deepEqual([sockets.length, client.lagMs > 1500], [1, isBehind]);
   });
 }
+
+for (const [cause, intervalMs, expectedCount] of [['its link is full', 900, 2], ['the edge has only paused', 0, 3]]) {
+  test(`has opened ${expectedCount} connections after two silences if ${cause}`, async () => {
+    startWatching();
+    sockets[0].sendFrame(1, 0);
+    await advanceTime(200);
+    for (let index = 1; index < 7; ++index) {
+      sockets[0].sendFrame(1 + index, 33 * index);
+      await advanceTime(intervalMs);
+    }
+    await advanceTime(100);
+    assert.equal(sockets.length, expectedCount);
+  });
+}
+
+test('does not hedge its first handshake on a slow link', async () => {
+  startClient();
+  await advanceTime(400);
+  assert.equal(sockets.length, 1);
+});
+
+test('takes its latency from the edge, unless that has measured a proxy', () => {
+  for (const [isProxied, roundTripMs, expectedMs] of [[false, 40, 120], [false, 1, 300], [true, 40, 300]]) {
+    startClient({ isProxied });
+    mock.timers.tick(299);
+    sockets[0].acceptRequest(0).sendRendition(2, roundTripMs);
+    assert.equal(client.handshakeLatencyMs, expectedMs);
+    client.close();
+  }
+});
 
 test('does not take a pause of the source for a full link', async () => {
   startWatching();
@@ -236,13 +279,13 @@ test('does not replay an ended stream, and reports a token that expires meanwhil
 
 test('resumes in its rendition, and leaves a connection that continues another', () => {
   startWatching();
-  sockets[0].sendMessage(25, 2);
+  sockets[0].sendRendition(2);
   sockets[0].sendVideo(1, KEYFRAME);
   sockets[0].sendMessage(3, encodeString('b'));
   assert.equal(sockets[1].request.rendition, '2');
-  sockets[0].sendMessage(25, 1);
+  sockets[0].sendRendition(1);
   sockets[0].sendVideo(2, KEYFRAME);
-  sockets[1].acceptRequest(2).sendMessage(25, 2);
+  sockets[1].acceptRequest(2).sendRendition(2);
   sockets[1].sendMessage(33, encodeInteger(8, 2), encodeInteger(12, 0));
   sockets[1].sendVideo(3, 0);
   assert.deepEqual([events, client.rendition, sockets[1].isClosed], [[1, 2], 1, true]);

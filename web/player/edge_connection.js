@@ -17,6 +17,8 @@ import { decodeMessage, Rendition } from './messages.js';
 // A healthy edge is silent for at most 80 ms.
 const MIN_SUSPICION_TIMEOUT_MS = 100;
 const HANDSHAKE_SUSPICION_TIMEOUT_MS = 200;
+// On a link of 400 kbit/s, where a second handshake would only slow the first.
+const UNKNOWN_HANDSHAKE_MS = 300;
 // A stream starts with a keyframe, on a link of unknown speed.
 const FIRST_BUNDLE_ALLOWANCE_MS = 2000;
 const FAILURE_TIMEOUT_MS = 5000;
@@ -26,6 +28,8 @@ export class EdgeConnection {
   cursor = null;
   /** Two or three round trips; 0 until the socket is open. */
   handshakeMs = 0;
+  /** As the edge has measured it; 0 if it is unknown. */
+  roundTripMs = 0;
   startTime = performance.now();
 
   #socket;
@@ -57,7 +61,7 @@ export class EdgeConnection {
     this.#isAwaitingKeyframe = !this.hasRequestedCursor;
     this.#link = link;
     this.#onEvent = onEvent;
-    this.#allowanceMs = expectedHandshakeMs;
+    this.#allowanceMs = expectedHandshakeMs || UNKNOWN_HANDSHAKE_MS;
     this.#restartTimer();
     try {
       this.#socket = new WebSocket(url);
@@ -72,8 +76,9 @@ export class EdgeConnection {
     this.#socket.onmessage = ({ data }) => {
       const event = this.#readEvent(data);
       this.#recordSilence(event?.type === 'bundle');
-      this.#restartTimer();
       if (event) onEvent(this, event);
+      // The timeout depends on the lag that the event has just revealed.
+      if (this.#socket?.onmessage) this.#restartTimer();
     };
   }
 
@@ -109,6 +114,7 @@ export class EdgeConnection {
         return { ...message, delaysMs: this.#delaysMs.splice(0) };
       case 'rendition':
         this.#rendition = message.rendition;
+        this.roundTripMs = message.roundTripMs;
         return null;
       case 'skip':
         if (message.firstBundle !== this.cursor?.nextBundle) return { type: 'failure' };

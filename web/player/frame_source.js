@@ -164,7 +164,7 @@ export class FrameSource {
       const timeline = this.#selectTimeline(time);
       const now = performance.now() / 1000;
       const isBacklog = timeline.controller.addArrival(now, Math.min(timeline.writer.audioEnd || time, time));
-      timeline.controller.setHandshakeTime(this.#client.handshakeMs / 1000);
+      timeline.controller.setHandshakeTime(this.#client.handshakeLatencyMs / 1000);
       timeline.writer.writeBundle(bundle, time);
       const videoMarks = bundle.rendition === Rendition.audioOnly ? [OMITTED_VIDEO] : getUnitMarks('video', frame);
       timeline.bundleMarks.push({ time, marks: [...videoMarks, ...getUnitMarks('audio', bundle.packets[0])] });

@@ -7,6 +7,8 @@ const BASELINE_DRIFT = 0.01;
 // Stages vary their delay by less than this.
 const MIN_LAG_MS = 250;
 const MAX_ALLOWANCE_MS = 5000;
+// A keyframe of the best rendition at 400 kbit/s, and a retransmission.
+const BACKLOG_ALLOWANCE_MS = 2500;
 const SILENCE_EXPIRY_MS = 10_000;
 const SILENCE_MARGIN = 1.5;
 
@@ -16,6 +18,8 @@ export class LinkMonitor {
 
   #baseline = Infinity;
   #bundleTime = 0;
+  /** The lag at which the backlog of a suspected silence has arrived. */
+  #recoveredLagMs = Infinity;
   /** @type {{end: number, duration: number}[]} */
   #silences = [];
 
@@ -24,11 +28,18 @@ export class LinkMonitor {
     this.#baseline = Math.min(this.#baseline + BASELINE_DRIFT * (now - this.#bundleTime), now - mediaTime);
     this.#bundleTime = now;
     this.lagMs = now - mediaTime - this.#baseline;
+    if (this.lagMs <= this.#recoveredLagMs) this.#recoveredLagMs = Infinity;
+  }
+
+  /** A silence has started a hedge. If the edge caused it, the backlog will arrive at once; otherwise the link is full. */
+  addSuspicion() {
+    this.#recoveredLagMs = Math.min(this.#recoveredLagMs, this.lagMs + MAX_EDGE_SILENCE_MS / 2);
   }
 
   /** The edge had nothing to send, so the link did not cause the silence before or after the heartbeat. */
   addHeartbeat() {
     this.#baseline += 2 * MAX_EDGE_SILENCE_MS;
+    this.#recoveredLagMs = Infinity;
   }
 
   /**
@@ -51,6 +62,7 @@ export class LinkMonitor {
     // One outage does not predict another, so the second longest counts.
     const duration = this.#silences.map(({ duration }) => duration).sort((left, right) => right - left)[1] ?? 0;
     const lagMs = this.lagMs < MIN_LAG_MS ? 0 : this.lagMs;
-    return Math.min(Math.max(SILENCE_MARGIN * duration - MAX_EDGE_SILENCE_MS, lagMs), MAX_ALLOWANCE_MS);
+    const backlogMs = this.lagMs > this.#recoveredLagMs ? BACKLOG_ALLOWANCE_MS : 0;
+    return Math.min(Math.max(SILENCE_MARGIN * duration - MAX_EDGE_SILENCE_MS, lagMs, backlogMs), MAX_ALLOWANCE_MS);
   }
 }

@@ -114,7 +114,7 @@ export function decodeMessage(buffer) {
     case 23:
       return /** @type {const} */ ({ type: 'ended' });
     case 25:
-      return /** @type {const} */ ({ type: 'rendition', rendition: reader.readU8() });
+      return /** @type {const} */ ({ type: 'rendition', rendition: reader.readU8(), roundTripMs: 1000 * reader.readSeconds() });
     case 26:
       return /** @type {const} */ ({ type: 'skip', firstBundle: reader.readU64(), endBundle: reader.readU64() });
     case 30:

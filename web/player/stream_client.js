@@ -32,6 +32,10 @@ const REDIRECT_DECLINED = 255;
 // Playback would seek over most of a longer backlog.
 const MAX_BACKLOG_MS = 3000;
 const MIN_BACKOFF_MS = 20;
+// TCP, TLS and the upgrade.
+const HANDSHAKE_ROUND_TRIP_COUNT = 3;
+// A shorter round trip may end at a load balancer beside the edge.
+const MIN_ROUND_TRIP_MS = 5;
 
 export class StreamClient {
   /** The shortest so far; 0 while no WebSocket has opened. */
@@ -84,6 +88,13 @@ export class StreamClient {
 
   get address() {
     return this.#current?.address;
+  }
+
+  /** `handshakeMs` without the time that a slow link needs for the handshake's bytes. */
+  get handshakeLatencyMs() {
+    const roundTripMs = this.#current?.roundTripMs ?? 0;
+    if (this.#isProxied || roundTripMs < MIN_ROUND_TRIP_MS) return this.handshakeMs;
+    return Math.min(this.handshakeMs, HANDSHAKE_ROUND_TRIP_COUNT * roundTripMs);
   }
 
   get lagMs() {
@@ -208,6 +219,7 @@ export class StreamClient {
         return this.#connectToNextAddress(event.redirect);
       case 'silence':
         this.#isCurrentSilent ||= connection === this.#current;
+        if (connection === this.#current) this.#link.addSuspicion();
         this.#edges.recordFailure(connection.address);
         return this.#connectToNextAddress();
       case 'failure':

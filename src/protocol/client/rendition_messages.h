@@ -11,6 +11,8 @@ namespace tracksplit {
 struct RenditionChange {
   static constexpr MessageType type = 25;
   RenditionIndex rendition = best_rendition;
+  /// The least that the edge has measured; zero if it is unknown. A page cannot measure it on a slow link.
+  Duration round_trip{};
 };
 
 /// The viewer was too far behind, and does not get the bundles [first_bundle, end_bundle).

@@ -44,7 +44,8 @@ BundleIndex AdaptiveSender::choose_first_bundle(const BundleCache& cache, size_t
 void AdaptiveSender::start_stream() {
   start_time_ = backlog_start_ = runtime_.now();
   needs_keyframe_ = rendition_ == audio_only_rendition;
-  send_to_viewer(connection_, protocol_, RenditionChange{rendition_});
+  sample_link();
+  send_to_viewer(connection_, protocol_, RenditionChange{rendition_, link_.get_round_trip()});
 }
 
 size_t AdaptiveSender::send_bundles(Feed& feed, size_t output_index, BundleIndex& next_bundle,
@@ -105,10 +106,14 @@ void AdaptiveSender::handle_congestion(const BundleCache& cache, size_t output_i
       now - backlog_start_ >= audio_only_delay + allowance &&
       link_.get_delivery_rate(audio_only_delay) < cache.get_byte_rate(output_index, lowest);
   const bool ends_video = target_ == audio_only_rendition || (rendition_ >= lowest && is_too_slow);
-  target_ = ends_video ? audio_only_rendition : std::max(rendition_, lowest);
-  probe_.reset();
-  next_probe_time_ = now;
+  lower_target(ends_video ? audio_only_rendition : std::max(rendition_, lowest));
   if (backlog >= max_backlog + allowance) skip_to_live(cache, output_index, next_bundle);
+}
+
+void AdaptiveSender::lower_target(RenditionIndex target) {
+  target_ = target;
+  probe_.reset();
+  next_probe_time_ = runtime_.now();
 }
 
 void AdaptiveSender::skip_to_live(const BundleCache& cache, size_t output_index, BundleIndex& next_bundle) {
@@ -122,7 +127,13 @@ void AdaptiveSender::skip_to_live(const BundleCache& cache, size_t output_index,
 
 size_t AdaptiveSender::send_bundle(Feed& feed, size_t output_index, BundleIndex index,
                                    AnnouncedFormat& announced_format) {
-  if (rendition_ != target_) switch_rendition(*feed.get_cache(), index);
+  const BundleCache& cache = *feed.get_cache();
+  // A replay holds up to a group of pictures, which takes a second on a link that just carries its rendition.
+  // The lowest rendition's is short.
+  const RenditionIndex lowest = cache.get_lowest_rendition();
+  if (cache.get_entry(index).has_replay && rendition_ != best_rendition && target_ < lowest)
+    lower_target(std::max(rendition_, lowest));
+  if (rendition_ != target_) switch_rendition(cache, index);
   const SharedFramesPointer frames =
       std::exchange(needs_keyframe_, false)
           ? feed.collect_first_frames(protocol_, output_index, index, announced_format, rendition_)
@@ -149,7 +160,7 @@ void AdaptiveSender::switch_rendition(const BundleCache& cache, BundleIndex inde
   }
   rendition_ = rendition;
   backlog_start_ = runtime_.now();
-  send_to_viewer(connection_, protocol_, RenditionChange{rendition_});
+  send_to_viewer(connection_, protocol_, RenditionChange{rendition_, link_.get_round_trip()});
 }
 
 void AdaptiveSender::probe_link(const BundleCache& cache, size_t output_index, size_t written_size) {

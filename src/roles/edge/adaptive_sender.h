@@ -46,6 +46,8 @@ class AdaptiveSender {
   bool sample_link();
   bool is_congested() const;
   void handle_congestion(const BundleCache& cache, size_t output_index, BundleIndex& next_bundle);
+  /// Also ends a probe, and starts the next one once the viewer has caught up.
+  void lower_target(RenditionIndex target);
   void skip_to_live(const BundleCache& cache, size_t output_index, BundleIndex& next_bundle);
   /// Returns the bundle's size.
   size_t send_bundle(Feed& feed, size_t output_index, BundleIndex index, AnnouncedFormat& announced_format);

@@ -113,21 +113,30 @@ class AdaptiveSenderTest : public testing::Test {
   }
 
   bool has_renditions = true;
+  /// This bundle repeats the frames since the keyframe.
+  std::optional<BundleIndex> replay_index;
   AdaptationCounters counters;
+
+  OutputUnit make_frame(BundleIndex index) const {
+    OutputUnit frame{.unit = get_processed_clip()[index % clip_frame_count]};
+    frame.unit.sequence = index;
+    frame.unit.checksum = compute_checksum(frame.unit.payload);
+    frame.unit.timestamp = SourceTime(index * frame_interval);
+    frame.epochs.push_back(has_renditions ? Epoch{Term{1}, 1} : Epoch{});
+    return frame;
+  }
 
   void run_tick() {
     const BundleIndex index = feed.get_cache()->get_video_end();
     if (simulation.get_time() >= index * frame_interval) {
-      OutputUnit frame{.unit = get_processed_clip()[index % clip_frame_count]};
-      frame.unit.sequence = index;
-      frame.unit.checksum = compute_checksum(frame.unit.payload);
-      frame.unit.timestamp = SourceTime(index * frame_interval);
-      frame.epochs.push_back(has_renditions ? Epoch{Term{1}, 1} : Epoch{});
+      BundleVideo video;
+      for (BundleIndex past = index - index % clip_frame_count; index == replay_index && past < index; ++past)
+        video.frames.emplace_back(make_frame(past)).unit.flags |= unit_flags::decode_only;
+      video.frames.push_back(make_frame(index));
       const OutputUnit packet{
           .unit = {.source = Source::audio, .payload = Bytes::copy_from(std::string(270, 'a'))}};
-      feed.handle_message(EncodedVideoPart{.index = index,
-                                           .is_join_point = index % clip_frame_count == 0,
-                                           .body = {encode_to_bytes(BundleVideo{{frame}})}});
+      feed.handle_message(EncodedVideoPart{
+          .index = index, .is_join_point = index % clip_frame_count == 0, .body = {encode_to_bytes(video)}});
       feed.handle_message(EncodedAudioPart{.index = index, .body = {encode_to_bytes(BundleAudio{{packet}})}});
       feed.evict_bundles(4s);
     }
@@ -220,6 +229,16 @@ TEST_F(AdaptiveSenderTest, NamesTheBundlesThatItSkipsAfterAnOutage) {
   EXPECT_EQ(period.skipped_count, counters.skipped_bundle_count);
   EXPECT_LT(period.last_lag, 100ms);
   EXPECT_EQ(run_link(10'000, 4s).renditions.back(), best_rendition);
+  expect_correct_pictures();
+}
+
+TEST_F(AdaptiveSenderTest, SendsAReplayOnASlowLinkInTheLowestRendition) {
+  replay_index = 6 * clip_frame_count - 2;
+  start_viewer();
+  EXPECT_THAT(run_link(1000, 6s).renditions, ElementsAre(2, 1));
+  const Period period = run_link(1000, 8s);
+  EXPECT_THAT(period.renditions, ElementsAre(2, 1));
+  EXPECT_LT(period.max_lag, 300ms);
   expect_correct_pictures();
 }
 
