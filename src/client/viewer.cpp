@@ -40,13 +40,14 @@ class Viewer::Impl {
 
  private:
   void send_request(ServerConnection& server, uint8_t redirect_count) const {
-    server.send(WatchRequest{.channel = options_.channel,
-                             .language = options_.language,
-                             .token = options_.token,
-                             .cursor = options_.cursor,
-                             .pin_incarnation = options_.pin_incarnation,
-                             .redirect_count = redirect_count,
-                             .rendition = options_.is_adaptive ? std::optional(rendition_) : std::nullopt});
+    server.send(
+        WatchRequest{.channel = options_.channel,
+                     .language = options_.language,
+                     .token = options_.token,
+                     .cursor = options_.cursor,
+                     .pin_incarnation = options_.pin_incarnation,
+                     .redirect_count = redirect_count,
+                     .rendition = options_.is_adaptive ? std::optional(decoder_rendition_) : std::nullopt});
   }
 
   // Each path calls the application last, because a handler may destroy the viewer.
@@ -61,13 +62,16 @@ class Viewer::Impl {
       return reject_server(fmt::format("received bundle index={}, expected {}", bundle.index, next_index_));
     }
     if (next_index_++ < options_.cursor->next_bundle) return;
-    if (rendition_ != connection_rendition_ && has_decoder_state_ &&
+    const bool is_first_of_connection = !std::exchange(has_connection_delivered_, true);
+    if (decoder_rendition_ != connection_rendition_ && has_decoder_state_ &&
         connection_rendition_ != audio_only_rendition && !bundle.video.is_independent()) {
-      // The rendition changed on only one of the two connections of a hedge.
-      return reject_server(
-          fmt::format("received rendition={}, expected {}", connection_rendition_, rendition_));
+      const std::string cause =
+          fmt::format("received rendition={}, expected {}", connection_rendition_, decoder_rendition_);
+      if (!is_first_of_connection) return reject_server(cause);
+      // Only one of the two connections of a hedge has changed the rendition or skipped.
+      return handle_interruption({.code = ErrorCode::unavailable, .message = cause});
     }
-    rendition_ = connection_rendition_;
+    rendition_ = decoder_rendition_ = connection_rendition_;
     has_decoder_state_ = true;
     ++options_.cursor->next_bundle;
     if (!bundle.video.frames.empty()) {
@@ -88,6 +92,7 @@ class Viewer::Impl {
     next_index_ = skipped.end_bundle;
     if (next_index_ <= options_.cursor->next_bundle) return;
     const BundleIndex first_bundle = std::exchange(options_.cursor->next_bundle, next_index_);
+    decoder_rendition_ = audio_only_rendition;
     if (handlers_.on_skip) handlers_.on_skip({first_bundle, next_index_});
   }
 
@@ -106,6 +111,8 @@ class Viewer::Impl {
     }
     has_been_accepted_ = true;
     connection_rendition_ = best_rendition;
+    has_connection_delivered_ = false;
+    if (!options_.cursor) decoder_rendition_ = audio_only_rendition;
     if (options_.cursor != accepted.cursor) {
       lag_ = {};
       has_decoder_state_ = false;
@@ -173,8 +180,12 @@ class Viewer::Impl {
   /// Of the current connection.
   BundleIndex next_index_ = 0;
   RenditionIndex connection_rendition_ = best_rendition;
+  bool has_connection_delivered_ = false;
   /// Of the last delivered bundle.
   RenditionIndex rendition_ = best_rendition;
+  /// What can continue at the cursor. Where the edge has chosen the cursor, only one rendition need have a
+  /// keyframe.
+  RenditionIndex decoder_rendition_ = best_rendition;
   bool has_decoder_state_ = false;
   bool has_been_accepted_ = false;
   bool is_suspended_ = false;

@@ -220,6 +220,20 @@ TEST_F(ViewerTest, DoesNotHedgeAHandshakeOnAFullLink) {
   EXPECT_EQ(indexes.back(), next_index + 1);
 }
 
+TEST_F(ViewerTest, ResumesWithoutVideoAtACursorThatTheEdgeHasChosen) {
+  first.on_request = [&](const WatchRequest&) { first.connection->send(WatchAccepted{{ChannelId{5}, 10}}); };
+  start_viewer({.addresses = {"first:1", "second:1"}, .is_adaptive = true});
+  first.connection.reset();
+  simulation.run_for(3s);
+  EXPECT_EQ(second.requests.at(0).rendition, audio_only_rendition);
+  second.connection->send(BundlesSkipped{12, 50});
+  simulation.run_for(5ms);
+  second.connection.reset();
+  simulation.run_for(1s);
+  EXPECT_EQ(first.requests.at(1).cursor, (Cursor{ChannelId{5}, 50}));
+  EXPECT_EQ(first.requests.at(1).rendition, audio_only_rendition);
+}
+
 TEST_F(ViewerTest, EndsASuspensionThatTheNextEdgeDoesNotRepeat) {
   start_viewer();
   first.connection->send(ChannelSuspension{"overload"});

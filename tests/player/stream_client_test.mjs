@@ -299,3 +299,10 @@ test('follows a skip only from its own position', () => {
   sockets[0].sendMessage(26, encodeInteger(8, 60), encodeInteger(8, 70));
   assert.deepEqual([sockets[0].isClosed, sockets[1].request.next_bundle], [true, '51']);
 });
+
+test('resumes without video if it loses its edge between a skip and the keyframe', () => {
+  startWatching();
+  sockets[0].sendMessage(26, encodeInteger(8, 1), encodeInteger(8, 50));
+  sockets[0].onclose();
+  assert.deepEqual([sockets[1].request.next_bundle, sockets[1].request.rendition], ['50', '255']);
+});

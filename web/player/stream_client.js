@@ -57,6 +57,8 @@ export class StreamClient {
   /** The connection that last caught up. The others are hedges. @type {EdgeConnection | null} */
   #current = null;
   #hasDecoderState = false;
+  /** What can continue at the cursor. Where the edge has chosen that, only one rendition need have a keyframe. @type {number} */
+  #decoderRendition = Rendition.best;
   #isCurrentSilent = false;
   #isSwitchAdvised = false;
   #edges;
@@ -125,7 +127,7 @@ export class StreamClient {
     url.host = address;
     if (this.#language) url.searchParams.set('language', this.#language);
     url.searchParams.set('redirect_count', String(this.#isProxied ? REDIRECT_DECLINED : redirectCount));
-    if (this.#isAdaptive) url.searchParams.set('rendition', String(this.rendition));
+    if (this.#isAdaptive) url.searchParams.set('rendition', String(this.#decoderRendition));
     if (this.#cursor && performance.now() - this.#contactTime + this.lagMs < MAX_BACKLOG_MS) {
       url.searchParams.set('incarnation', String(this.#cursor.incarnation));
       url.searchParams.set('next_bundle', String(this.#cursor.nextBundle));
@@ -245,6 +247,7 @@ export class StreamClient {
 
   /** @param {EdgeConnection} connection @param {Cursor} cursor @param {boolean} isSkip */
   #continueAt(connection, cursor, isSkip) {
+    if (isSkip || !this.#cursor) this.#decoderRendition = Rendition.audioOnly;
     this.#cursor = cursor;
     this.#hasDecoderState = false;
     this.#contactTime = performance.now();
@@ -272,7 +275,7 @@ export class StreamClient {
       // A filler repeats a picture of the new rendition, which the decoder does not have.
       bundle.videoPrefix = bundle.videoPrefix.filter(({ type }) => type !== 'filler');
     }
-    this.rendition = bundle.rendition;
+    this.rendition = this.#decoderRendition = bundle.rendition;
     this.#hasDecoderState = true;
     return true;
   }
