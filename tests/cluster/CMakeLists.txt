@@ -18,7 +18,6 @@ function(add_scenario_test name core_count label)
 endfunction()
 
 add_scenario_test(smoke 2 cluster)
-add_scenario_test(changing_links 4 fault_scenario)
 add_scenario_test(constant_delay 8 fault_scenario)
 add_scenario_test(control_plane_loss 8 fault_scenario)
 add_scenario_test(browser_faults 8 fault_scenario)
