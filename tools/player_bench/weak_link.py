@@ -50,6 +50,7 @@ def measure_period(session: ViewingSession, encoder: TimedEncoder, kbps: int,
         "other_rendition_percent": round(100 - 100 * len(expected_times_s) / max(len(pictures), 1)),
         "recovery_s": round(min(expected_times_s, default=math.inf) - start_s, 1),
         "older_picture_count": len(recording.find_older_pictures()),
+        "withheld_count": len(recording.pictures) - len(pictures),
         **{f"frames_{height}p": count for height, count in sorted(heights.items())},
     }
 
