@@ -164,9 +164,11 @@ export class FrameSource {
       const timeline = this.#selectTimeline(time);
       const now = performance.now() / 1000;
       const isBacklog = timeline.controller.addArrival(now, Math.min(timeline.writer.audioEnd || time, time));
-      timeline.controller.setHandshakeTime(this.#client.handshakeLatencyMs / 1000);
+      const isAudioOnly = bundle.rendition === Rendition.audioOnly;
+      // On a link that carries no video, a few segments of a bandwidth probe already delay the sound as much as a handshake.
+      timeline.controller.setHandshakeTime((isAudioOnly ? this.#client.handshakeMs : this.#client.handshakeLatencyMs) / 1000);
       timeline.writer.writeBundle(bundle, time);
-      const videoMarks = bundle.rendition === Rendition.audioOnly ? [OMITTED_VIDEO] : getUnitMarks('video', frame);
+      const videoMarks = isAudioOnly ? [OMITTED_VIDEO] : getUnitMarks('video', frame);
       timeline.bundleMarks.push({ time, marks: [...videoMarks, ...getUnitMarks('audio', bundle.packets[0])] });
       timeline.replayGate.checkPosition();
       if (timeline.steering.cannotStart) return this.#fallBackToHls();
