@@ -115,6 +115,42 @@ TEST_F(OverloadTest, StarvedMergersMeasureEightChannelsBeforeTheyGetMore) {
   EXPECT_THAT(list_live_channels().size(), AllOf(Ge(8), Le(12)));
 }
 
+TEST_F(OverloadTest, MergersThatWereJustOverloadedGetOneStartAtATime) {
+  start_cluster(3);
+  ASSERT_TRUE(open_channels(30).empty());
+  for (TestNode* merger : mergers_) merger->load = {.queueing_delay = 5ms, .is_starved = true};
+  simulation_.run_for(2s);
+  for (int index = 0; index < 20; ++index)
+    ingest_->directory->open_channel(make_request("late-" + std::to_string(index)), {},
+                                     [](const OpenResult&) {});
+  for (TestNode* merger : mergers_) merger->load = {};
+  simulation_.run_for(750ms);
+  EXPECT_EQ(list_live_channels().size(), 31);
+  simulation_.run_for(3s);
+  EXPECT_EQ(list_live_channels().size(), 50);
+}
+
+TEST_F(OverloadTest, IntermittentOverloadRefusesStartsInsteadOfQueueingThemIndefinitely) {
+  start_cluster(3);
+  ASSERT_TRUE(open_channels(30).empty());
+  timer.emplace(ingest_->host, 750ms, [this] {
+    for (TestNode* merger : mergers_)
+      merger->load = {.queueing_delay = 5ms, .is_starved = !merger->load.is_starved};
+  });
+  simulation_.run_for(3s);
+  open_channels(100);
+  simulation_.run_for(5s);
+  EXPECT_GT(get_status()["counters"]["refused_channel_count"], 90);
+}
+
+TEST(LoadSignalTest, UtilizationLimitsTheFirstStarts) {
+  for (const auto& [pressure, expected_count] : {std::pair(0.02F, 20), {0.125F, 12}, {0.5F, 4}}) {
+    LoadSignal signal;
+    signal.add_report(Role::merger, {.pressure = pressure}, 4, load_report_interval);
+    EXPECT_EQ(signal.count_allowed_starts(4), expected_count) << pressure;
+  }
+}
+
 TEST_F(OverloadTest, NodeWithACutoffRefusesNewChannelsAtOnce) {
   start_loaded_cluster(3, 4);
   for (TestNode* node : {ingest_, mergers_[0]}) {

@@ -64,7 +64,8 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
   Start start{
       .lost_incarnation = lost_incarnation,
       .is_continuation = lost_incarnation != ChannelId::none || (latest != nullptr && latest->is_interrupted),
-      .ingest = ingest};
+      .ingest = ingest,
+      .request_time = state_.now()};
   try {
     const bool keeps_reservation = start.is_continuation && latest != nullptr && latest->config;
     start.config =
@@ -244,6 +245,7 @@ void ChannelLifecycle::admit_queued_starts() {
         start.is_continuation ? NodeId::none : find_unmeasured_node(state_, start.config, start.ingest);
     if (unmeasured_node != NodeId::none) {
       is_pacing_ = true;
+      state_.get_status(unmeasured_node).signal.record_start_delay(state_.now() - start.request_time);
       // Only the publishers of another ingest may pass.
       if (unmeasured_node != start.ingest) return;
       ++index;

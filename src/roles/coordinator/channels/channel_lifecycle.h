@@ -45,6 +45,7 @@ class ChannelLifecycle {
     /// The broadcast comes from an earlier incarnation, even if that is no longer live.
     bool is_continuation = false;
     NodeId ingest = NodeId::none;
+    Instant request_time;
     int attempt_count = 0;
     std::vector<OpenHandler> handlers;
   };

@@ -11,8 +11,6 @@ namespace {
 
 using enum LoadLevel;
 
-/// A node may get this many channels before it reports their load. They need about a tenth of a core.
-constexpr int64_t max_initial_start_count = 24;
 /// A node whose load was recently high may not have a tenth of a core.
 constexpr int64_t min_initial_start_count = 8;
 /// Leaves headroom for the bursts of a failover.
@@ -42,6 +40,14 @@ LoadLevel classify_disk(const DiskLoad& disk, Duration sync_delay, int64_t chann
   return disk.lacks_bandwidth || has_long_syncs ? high : low;
 }
 
+/// Returns how many channels would keep the event loop half busy, which leaves time for their starts.
+int64_t estimate_start_count(Role role, const NodeLoad& load, int64_t channel_count) {
+  const float count = static_cast<float>(channel_count) / (2 * load.pressure);
+  const bool is_limited = !is_processor(role) && count > 0 && count < max_initial_start_count;
+  return is_limited ? std::max(static_cast<int64_t>(count), min_initial_start_count)
+                    : max_initial_start_count;
+}
+
 }  // namespace
 
 void ResourceLoad::add_level(LoadLevel level, int64_t interval_count) {
@@ -49,9 +55,8 @@ void ResourceLoad::add_level(LoadLevel level, int64_t interval_count) {
   (high_samples_ <<= 1)[0] = get_confirmed_level() >= high;
   for (int64_t index = 0; index < interval_count; ++index)
     (overloaded_samples_ <<= 1)[0] = level >= overloaded;
-  const size_t count = overloaded_samples_.count();
-  is_overloaded_ =
-      is_overloaded_ ? count * 3 > overloaded_samples_.size() : count * 6 >= overloaded_samples_.size() * 5;
+  is_overloaded_ = is_overloaded_ ? is_often_overloaded()
+                                  : overloaded_samples_.count() * 6 >= overloaded_samples_.size() * 5;
 }
 
 void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_count, Duration interval) {
@@ -70,8 +75,12 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
   for (const ResourceLoad* resource : {&cpu_, &disk_})
     is_severely_overloaded_ |= resource->get_level() == severe && resource->get_confirmed_level() >= high;
 
+  // Starts that have waited bring seconds of backlog, and several at once would get live channels suspended.
+  max_window_ = get_level() >= overloaded ? 0 : cpu_.is_often_overloaded() ? 1 : INT64_MAX;
   // The pressure of a processor comes in bursts, and its reservations already limit its channels.
-  defers_starts_ = get_level() >= overloaded && !is_processor(role);
+  if (is_processor(role)) max_window_ = INT64_MAX;
+  initial_start_count_ =
+      cpu_.was_recently_high() ? min_initial_start_count : estimate_start_count(role, load, channel_count);
   // The headroom falls at once and rises gradually. Otherwise one low sample would admit another channel.
   const double headroom = std::max(1 - to_seconds(load.queueing_delay) / to_seconds(max_delay), 0.0);
   headroom_ = std::min(headroom, std::midpoint(headroom_, headroom));
@@ -79,13 +88,12 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
 }
 
 int64_t LoadSignal::count_allowed_starts(int64_t channel_count) const {
-  if (is_overloaded() || defers_starts_) return 0;
+  if (is_overloaded()) return 0;
   const int64_t unmeasured_count = std::accumulate(start_counts_.begin(), start_counts_.end(), int64_t{0});
   const int64_t measured_count = std::max<int64_t>(channel_count - unmeasured_count, 0);
-  const int64_t initial_count = cpu_.was_recently_high() ? min_initial_start_count : max_initial_start_count;
-  const auto window = static_cast<double>(std::max(initial_count - measured_count, measured_count));
-  return std::max<int64_t>(static_cast<int64_t>(std::ceil(window * headroom_ * headroom_)) - unmeasured_count,
-                           0);
+  const auto window = static_cast<double>(std::max(initial_start_count_ - measured_count, measured_count));
+  const auto scaled_window = static_cast<int64_t>(std::ceil(window * headroom_ * headroom_));
+  return std::max<int64_t>(std::min(scaled_window, max_window_) - unmeasured_count, 0);
 }
 
 }  // namespace tracksplit

@@ -7,6 +7,10 @@
 
 namespace tracksplit {
 
+/// A node may get this many channels before it reports their load. They need about a tenth of a core.
+inline constexpr int64_t max_initial_start_count = 24;
+/// An overload refuses channels once it has lasted for about this long.
+inline constexpr Duration overload_window = 3s;
 /// A few syncs of this length add up to a stall, so one report is enough.
 inline constexpr Duration stalled_sync_delay = max_output_delay / 4;
 
@@ -23,19 +27,25 @@ class ResourceLoad {
  public:
   /// The report covers `interval_count` times load_report_interval.
   void add_level(LoadLevel level, int64_t interval_count);
+  /// Makes an intermittent overload count as a lasting one, if the last two reports show it.
+  void confirm_overload() {
+    is_overloaded_ |= is_often_overloaded() && get_confirmed_level() >= LoadLevel::overloaded;
+  }
 
   LoadLevel get_level() const { return level_; }
   /// The level that both of the last two reports reach. One report may show only a pause.
   LoadLevel get_confirmed_level() const { return std::min(level_, previous_level_); }
   /// Starts when most reports of the last 3 s show it, and ends when few do.
   bool is_overloaded() const { return is_overloaded_; }
+  /// Over a third of the reports of the last 3 s show an overload.
+  bool is_often_overloaded() const { return overloaded_samples_.count() * 3 > overloaded_samples_.size(); }
   /// The level is not low, or was confirmed not to be in the last 10 s.
   bool was_recently_high() const { return level_ != LoadLevel::low || high_samples_.any(); }
 
  private:
   LoadLevel level_ = LoadLevel::low;
   LoadLevel previous_level_ = LoadLevel::low;
-  std::bitset<3s / load_report_interval> overloaded_samples_;
+  std::bitset<overload_window / load_report_interval> overloaded_samples_;
   std::bitset<10s / load_report_interval> high_samples_;
   bool is_overloaded_ = false;
 };
@@ -46,6 +56,10 @@ class LoadSignal {
   void add_report(Role role, const NodeLoad& load, int64_t channel_count, Duration interval);
   /// The node gets one more channel, whose load the next reports do not show yet.
   void count_start() { ++start_counts_.front(); }
+  /// A start has waited for the node for `duration`. Its backlog grows, so it must not wait indefinitely.
+  void record_start_delay(Duration duration) {
+    if (duration >= overload_window) cpu_.confirm_overload();
+  }
 
   const ResourceLoad& get_cpu() const { return cpu_; }
   const ResourceLoad& get_disk() const { return disk_; }
@@ -62,7 +76,9 @@ class LoadSignal {
   ResourceLoad cpu_;
   ResourceLoad disk_;
   bool is_severely_overloaded_ = false;
-  bool defers_starts_ = false;
+  /// Limits the starts whose load the reports do not show yet.
+  int64_t max_window_ = INT64_MAX;
+  int64_t initial_start_count_ = max_initial_start_count;
   /// The unused share of the tolerated queueing delay.
   double headroom_ = 1;
   /// Per report, the latest first. A channel's load shows in the third report after its admission.
