@@ -18,4 +18,4 @@ channels before the burst. The ten runs on slow machines were not repeated after
 
 **The stricter limit may refuse too early.** One run of `brief_contention` refused 2 of its 20 channels before the contention began, while gaps were already
 255 ms. Restoring the lenient limit below 24 channels was tried and dropped: `starved_mergers` then failed six of six parallel runs, against none. `brief_contention`
-passed 12 of 12 either way, so its failure is neither reproduced nor fixed.
+passed 12 of 12 either way, and [the cause was another](load-signal.md#refusals-without-lasting-evidence).
