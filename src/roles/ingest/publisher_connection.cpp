@@ -211,7 +211,11 @@ bool PublisherConnection::is_current_stream(const StreamKey& key) const {
 void PublisherConnection::handle_message(const InputProgress& message) {
   if (!is_current_stream(message.stream)) return;
   const PublishProgress& progress = message.progress;
-  if (!stream_->is_answered()) context_.leaders.confirm_leader(message.stream.channel);
+  if (!stream_->is_answered()) {
+    context_.leaders.confirm_leader(message.stream.channel);
+    // The time that a failover takes says nothing about the capacity.
+    commit_meter_ = {};
+  }
   outage_monitor_.record_progress(context_.runtime.get_observed_time());
   stream_->apply_progress(progress);
   for (const NodeId merger : limiting_mergers_) context_.overload.record_progress(merger);
@@ -404,13 +408,11 @@ void PublisherConnection::report_lateness(Duration iteration_time) {
   read_sample.lateness += iteration_time;
   read_sample.in_flight_time = iteration_time;
   context_.overload.add_sample(context_.directory.get_self_id(), read_sample);
-  // The time that a failover takes says nothing about the capacity.
-  if (!stream_->is_answered()) commit_meter_ = {};
   LatenessSample sample =
       commit_meter_.add_lateness(stream_->get_lateness(), now, stream_->get_served_time());
   sample.in_flight_time = stream_->get_in_flight_time();
   if (const SendQueue* queue = stream_->get_queue()) {
-    sample.is_blocked = queue->is_blocked();
+    sample.is_blocked = queue->is_blocked() || !stream_->is_answered();
     sample.waits_for_disk = queue->waits_for_disk();
   }
   if (limiting_mergers_.empty() || stream_->get_link() == nullptr ||

@@ -46,14 +46,16 @@ Duration get_target_delay(const MergerLag& lag) {
 }  // namespace
 
 bool SendQueue::is_blocked() const {
+  if (runtime_.now() - stall_end_time_ < max_acknowledgement_gap) return true;
   return !acknowledgement_time_ || (runtime_.now() - *acknowledgement_time_ > max_acknowledgement_gap &&
                                     *acknowledgement_time_ - gap_end_time_ > 2 * max_acknowledgement_gap);
 }
 
 void SendQueue::record_acknowledgement(Duration delay, Duration round_trip_time) {
   const Instant now = runtime_.now();
-  if (now - std::exchange(acknowledgement_time_, now).value_or(now) > max_acknowledgement_gap)
-    gap_end_time_ = now;
+  const Duration gap = now - std::exchange(acknowledgement_time_, now).value_or(now);
+  if (gap > max_acknowledgement_gap) gap_end_time_ = now;
+  if (gap > 2 * max_acknowledgement_gap) stall_end_time_ = now;
   if (!limit_) return;
   // A queue that is further behind tolerates more delay, and so takes capacity from those of other ingests.
   const Duration target_delay =

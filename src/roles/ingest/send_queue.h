@@ -33,7 +33,8 @@ class SendQueue {
   void schedule_send() { timer_->start_at(runtime_.now()); }
   /// A unit has been acknowledged `delay` after it was sent.
   void record_acknowledgement(Duration delay, Duration round_trip_time);
-  /// The acknowledgements have stopped suddenly. Those of a slow leader have repeated gaps instead.
+  /// The acknowledgements have stopped suddenly, or have only just resumed. Those of a slow leader have
+  /// repeated gaps instead.
   bool is_blocked() const;
   bool waits_for_disk() const {
     return conditions_.lag.lacks_disk_bandwidth && !conditions_.lag.is_overrunning;
@@ -51,8 +52,9 @@ class SendQueue {
   double min_limit_ = 0;
   Duration max_backlog_{};
   std::optional<Instant> acknowledgement_time_;
-  /// When the last long gap between acknowledgements ended.
+  /// When the last long gap between acknowledgements ended, and the last one of twice that length.
   Instant gap_end_time_;
+  Instant stall_end_time_;
 };
 
 }  // namespace tracksplit
