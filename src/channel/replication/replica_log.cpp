@@ -184,7 +184,13 @@ void ReplicaLog::trim_entries(Instant now) {
   if (latest.index > get_synced_index()) return;
   trimmed_checkpoint_index_ = latest.index;
 
-  cache_.drop_before(find_replay_base(commit_index_, resume_checkpoint_count) + 1);
+  // The live viewers of a delayed output resume that much further back, and must not wait for the disk.
+  const SourceTime resume_time = latest.value.output_time - compute_max_output_delay(config_);
+  size_t resume_offset = committed_count - 1;
+  while (resume_offset > 0 && resume_time < latest.value.output_time &&
+         checkpoints[resume_offset].value.output_time > resume_time)
+    --resume_offset;
+  cache_.drop_before(find_replay_base(checkpoints[resume_offset].index, resume_checkpoint_count) + 1);
 
   // Retention counts both source time and time since the commit. Source time alone would expire a backlog
   // that was output in one burst before viewers could read it.
