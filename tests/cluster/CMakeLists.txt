@@ -57,5 +57,6 @@ add_test(NAME scenario.brief_contention
                  ${PROJECT_SOURCE_DIR}/scenarios/brief_contention.toml)
 set_tests_properties(scenario.brief_contention PROPERTIES LABELS fault_scenario RUN_SERIAL ON TIMEOUT 400)
 
+# sentence_languages is not registered, because it lacks ten passing runs (journal/delayed-languages.md).
 # Not registered, because they do not pass ten runs of ten (journal/overload.md): short_shortages, repair_on_busy_disks
 # and *capacity_loss.
