@@ -35,7 +35,8 @@ struct EdgeOptions {
   /// processor time costs more than delay (journal/edge-send-path.md).
   Duration write_interval{};
   /// While the event loop is nearly saturated, the write interval grows up to this. Zero disables that.
-  Duration max_adaptive_write_interval = adaptive_write_interval_limit;
+  /// The default puts three frames at 30 frames/s in one write (journal/encrypted-fanout.md).
+  Duration max_adaptive_write_interval = 70ms;
   /// For viewers' sockets. BBR costs a sixth more processor time per write than CUBIC.
   TransportOptions transport{.max_unsent_size = 128 * 1024, .congestion_control = "cubic"};
   /// For the HTTP port. At 1% loss and a round trip of 160 ms, CUBIC carries about 1 Mbit/s

@@ -57,7 +57,7 @@ TEST_F(WriteGroupTest, HeldBundlesAndHeartbeatsLeaveWhileTheChannelStalls) {
 }
 
 TEST_F(WriteGroupTest, BusyEdgeCoalescesUntilItHasSpareTime) {
-  const EdgeNode& edge = add_edge();
+  const EdgeNode& edge = add_edge({.max_adaptive_write_interval = 105ms});
   const Recording& recording = add_viewer();
   simulation.run_for(1s);
   EXPECT_NEAR(measure_bundles_per_write(edge), 1, 0.01);

@@ -39,7 +39,7 @@ TEST_F(WriteIntervalControllerTest, LateLoopCoalescesAtOnceOnlyIfItIsBusy) {
 }
 
 TEST_F(WriteIntervalControllerTest, IntervalReturnsToZeroAlthoughOtherWorkKeepsTheLoopBusy) {
-  EXPECT_EQ(run_at_utilization(1, 5s), options.max_adaptive_write_interval);
+  EXPECT_EQ(run_at_utilization(1, 5s), 70ms);
   EXPECT_EQ(run_at_utilization(0.6F, 2s), 0us);
 }
 
