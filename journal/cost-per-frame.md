@@ -2,7 +2,7 @@
 
 **Problem.** With eight led channels per merger, little batches by itself. One channel-second took 1,400 data segments and 110
 commits, although only 30 commits release a bundle. The target was 2.5 times the channels per core of 92903f1. **It is missed:
-the gain is 1.4 to 1.5 times on one machine, and at most 1.2 times on separate ones.**
+the gain is 1.6 times on one machine. On separate ones it was at most 1.2 times before [the last two changes](#fewer-wake-ups).**
 
 **Method.** `scenarios/sparse_layout.toml` in its own network namespace, with the logs on tmpfs, on a shared machine at a load of
 7 to 15. Segments come from `/proc/net`, and include 250 between edges and viewers. CPU time and wake-ups come from each thread's
@@ -103,6 +103,48 @@ Neither the syncs nor the bytes were cut further: results are half of the bytes 
 
 Longer batch intervals are in f7c7fc5 and 217c93b. They were not adopted, because one dense run had a worse median delay.
 
-## Not tried
+## Fewer wake-ups
 
-Mergers exchange 59 pure TCP acknowledgements, because an append and its reply take different connections.
+The layout here has 56 channels on 7 mergers, 2 ingests, 3 video and 5 audio processors, with the logs on disk, on six cores of a machine at a
+load of 35 to 85. The earlier counts used tmpfs, which hid the largest share: **the commit thread took 40% of a merger's time**. A commit costs
+four or five context switches whatever its size, and a merger with 24 replicas made about 500 a second, of 11 kB each.
+
+| Cumulative; one run each | Commit thread: ms; wake-ups | Merger loop: ms; wake-ups | Pure acknowledgements between mergers | Channels per core | Added p50, ms |
+| --- | --- | --- | --- | --- | --- |
+| 92903f1 | 13.8; 326 | 24.0; 229 | 135 | 16.3 | 5.3 |
+| f78fa40 | 12.6; 291 | 17.8; 235 | 57 | 21.8 | 4.1 |
+| Not adopted: a reply takes the connection of its append | 12.6; 281 | 17.5; 236 | 20 | 22.2 | 4.4 |
+| Small commits every 4 ms | 6.1; 123 | 15.9; 230 | 21 | 27.1 | 5.1 |
+| Lightly loaded loops batch for 1 ms | 5.9; 123 | 12.3; 127 | 22 | 31.3 | 7.4 |
+
+- **Small commits** are those below 128 KiB, so a busy merger and a repair keep the interval of 1 ms. A change of term or vote suspends the longer
+  interval for 100 ms, because an election needs several syncs in a row.
+- **Batching** began at a utilization of 10%, which is about where these mergers are, and 0.5 ms saved nothing. With `r` events per second and an interval
+  `t`, a loop that finds no event after its sleep wakes twice, so the sleep pays only if `r * t > 1`. That is now the condition for the longer interval.
+- **The defaults are 5 ms and 0.75 ms.** A frame passes one commit but about eight loops, so the commit interval saves more per millisecond of delay.
+- **Replies on the append's connection** removed 37 segments, but gained 2% of CPU time, which is within the noise. The changed order of messages also made
+  `FullPoolTest.CatchesUpOnTheBacklogOfAllChannelsWithoutFallback/WholeTracks` fail. That test fails for 12 of 40 seeds without the change and for 13 with it.
+  In the one seed examined, tracks moved between saturated processors until they missed their deadline. Halving the backlog's burst did not help. **That defect remains.**
+- Overwriting a file instead of filling a new one, and `RWF_DSYNC` instead of `fdatasync`, both left 3.9 context switches per commit on this file system.
+
+Alternately, with the defaults. In the first round other work saturated the cores, so that all versions batched by themselves.
+
+| Version | Channels per core | Wake-ups of a merger's two threads | Added p50, ms | Ack p99, ms |
+| --- | --- | --- | --- | --- |
+| 92903f1 | 22.4, 18.0, 17.5 | 213, 484, 508 | 24.8, 6.8, 5.8 | 91, 14, 12 |
+| f78fa40 | 23.8, 23.4, 23.3 | 231, 438, 406 | 18.2, 5.8, 7.3 | 163, 57, 46 |
+| Both changes (b9ee5c2) | 25.4, 29.2, 28.5 | 233, 260, 260 | 11.7, 7.4, 7.5 | 51, 43, 43 |
+
+The delay with the bundled stages was not measured. For failovers, 16 channels ran on five mergers, of which the busiest was paused twelve times. The
+versions ran side by side, twice, at a load of about 100:
+
+| Version | Median gap, ms | Longest gap of the run, ms |
+| --- | --- | --- |
+| 92903f1 | 134, 167 | 179, 383 |
+| f78fa40 | 129, 147 | 174, 900 |
+| Both changes | 130, 153 | 216, 931 |
+
+The two gaps of 900 ms were not traced.
+
+The rest of a merger's profile is flat: sends take a sixth, and no function of ours takes 1%. The third that is still to be cut would need fewer events, such as audio
+that travels with its frame from the ingest, or a third replica that is written in batches. The second would give up the commit on the faster follower.

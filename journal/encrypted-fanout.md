@@ -1,7 +1,7 @@
 # The cost of encrypted viewers
 
 **Goal:** 2,500 encrypted browser viewers per core, for at most 70 ms more delay. [OpenSSL took 37%](browser-delivery.md#encrypted-writes)
-of an edge's time. **The goal is missed on AMD EPYC, where no gain could be shown.**
+of an edge's time. **A busy edge [meets the goal](#a-second-series-on-amd-epyc); the edges of `browser_fanout` do not coalesce, and miss it.**
 
 | Option | Outcome |
 | --- | --- |
@@ -10,7 +10,7 @@ of an edge's time. **The goal is missed on AMD EPYC, where no gain could be show
 | A record layer of our own | Not built: it would save the most, but TLS should stay a library's |
 | An OpenSSL provider that passes AES-GCM to Intel's Multi-Buffer Crypto library | Kept |
 | Sending from OpenSSL's buffer | Not built: our copy is 1% of a profile, and OpenSSL's own 3% |
-| Holding bundles for at most 70 ms instead of 105 (`70afc18`) | Reverted; see below |
+| Holding bundles for at most 70 ms instead of 105 (`70afc18`) | Reverted, and restored after the second series |
 
 `tools/hls_load/measure_scaling.py` on a shared Intel Xeon, one run each:
 
@@ -38,4 +38,17 @@ Alternately on a 32-core AMD EPYC guest. Its host was contended: the virtual CPU
 | `fanout`, p99, ms; the limit is 40 | not run | twice out of descriptors; 68 |
 
 Every pinned run had violations, in most about one for each viewer that was never served; they were not traced. With 70 ms a saturated core seems to
-serve fewer viewers, which is worse than 35 ms more delay, so the default stays at 105 ms.
+serve fewer viewers, which is worse than 35 ms more delay, so the default first stayed at 105 ms.
+
+## A second series on AMD EPYC
+
+2,500 viewers on one pinned core, alternately, on a guest at a load of 80 to 115. Every run served all viewers. The delays include the wait for that shared core.
+
+| Version | Viewers per used core | Added p50, ms | Added p99, ms | Violations |
+| --- | --- | --- | --- | --- |
+| 92903f1 | 3,150; 2,786; 3,238 | 61; 141; 72 | 141; 300; 132 | 0; 204; 0 |
+| b9ee5c2, at most 105 ms | 3,818; 3,927; 4,187 | 59; 80; 53 | 141; 282; 131 | 0 |
+| b9ee5c2, at most 70 ms | 3,571; 3,397; 3,490 | 69; 54; 48 | 189; 130; 132 | 0 |
+
+So 70 ms costs 12% of the capacity and still exceeds the goal, and it is now the default. A profile with 105 ms has 57% in the kernel, 14% in the cipher, 16% in the rest of
+OpenSSL and 6% in copies. `browser_fanout` has 32 write threads for 9,600 viewers and a p99 limit of 40 ms, so it makes one write per frame, whose roofline is 2,650.

@@ -77,6 +77,9 @@ in its 16 outputs over 32 s, start-up included.
   So large lanes are better on good machines, and worse on slow ones: a lane of 0.91 cores on a node of one has nothing to shed.
 - **Breaking ties by the lanes that fit beyond the last whole channel.** It gave 12 instead of 29 of 1,000 mixes below 80% on one core, but
   lowered the worst from 75 to 71%.
+- **A tighter proof in admission**, from the smallest sum of the present tracks that can block a node. It gave 26 instead of 29 of 1,000 mixes
+  below 80% on one core, and raised the worst from 75 to 76%, for an exponential search. Most of those refusals are of one channel that needs
+  a fifth to a half of the pool.
 
 ## Headroom
 
