@@ -59,3 +59,16 @@ These are real runs of 18 s, two or four at once on six cores, at load averages 
 
 Without the last rule, a merger at its limit could admit one start per second for a minute. The remaining failure admitted 12 starts with 1.5 s of backlog each.
 Counting a start by its backlog was not tried, because it would also slow a burst of 2,000 on a healthy cluster.
+
+## Ten runs each
+
+On six cores at load averages of 60 to 140, together with that day's changes to the ingest's cutoff.
+
+| Scenario | Passed | Longest gap of those |
+| --- | --- | --- |
+| `starved_mergers`, four runs at once | 10 | 0.36 s |
+| `starved_ingests`, likewise | 10 | 0.52 s |
+| `partial_capacity_loss` | 9 | 1.08 s |
+
+The failed run survived the fault itself. It suspended channels at least 13 s later, after one of the three unthrottled mergers had become overloaded too.
+The cause was not traced. `shortages` then failed 15 of seeds 1 to 192, four of them with stalls, against 34 and 25 before.
