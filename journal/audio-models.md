@@ -33,5 +33,5 @@ would have called those French, German and Japanese. `subtitle_output` adds a tr
 
 ## Not built
 
-The audio is not delayed for a sentence, so a voice-over follows its original by the service's latency. A successor does not replay
-from the start of the sentence, so a failure loses the words in progress, unmarked.
+The audio is not delayed for a sentence, so a voice-over follows its original by the service's latency. Unless the stage is a
+[sentence stage](delayed-languages.md), a failure loses the words in progress, unmarked.

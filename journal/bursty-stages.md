@@ -32,4 +32,4 @@ The figures before the change include the sentences that were lost anyway. The c
 
 - A bursty program that hangs on a live processor is noticed only after its declared latency, and its outputs wait that long.
 - Without a playout delay, its outputs pause for each sentence, and a dead processor turns the sentence in progress into marked fallback.
-  A playout delay of 12 s hides both, but delays every output of the channel. A delay per output is not built.
+  A playout delay of 12 s hides both, but delays every output of the channel. A [sentence stage](delayed-languages.md) has a delay per output.
