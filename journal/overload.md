@@ -216,3 +216,59 @@ A, C and E without D is the next candidate, because E merges two rules. That com
   have room replaced the suspensions by a stall of 2.02 s. Counting a merger that merely lags as spare changed nothing.
 - **`slow_disks`** failed one run without any of these changes, at a load average of about 95.
 - **`lagging_quorum`** failed there too, with 121 needless suspensions and 18 refusals.
+
+## The pacing caused the shortages that it measured
+
+A trace of every update of the cutoff showed 700 ms of backlog before any fault, with units in flight for only 10 to 30 ms. The mergers merely lagged,
+and the ingest's own limit was the bottleneck. Four causes of needless suspensions came out of such traces:
+
+1. Each acknowledgement set the limit from the count in flight when its unit was sent. The first unit of every burst therefore reset the limit. With a commit
+   latency near the target, the limit fell to its floor of 32 units, where it also started. Now each acknowledgement changes the limit by
+   `target / delay - 1`, the limit starts at what is in flight, and the target depends on the announcement.
+2. After a pause of the ingest, all units of the burst have one arrival time. Their lateness grew with real time while they passed faster than
+   real time, which read as a speed of 0. The speed now also counts acknowledged source time.
+3. The channels of a paused leader counted as samples of its lagging followers, whose other channels showed progress. The meter was not reset
+   either when a new leader answered between two updates. This suspended up to 137 channels at the pause of `lagging_quorum`.
+4. At a speed of 0.1 the lead time was 0.7 s, so any of these suspended nine tenths of the channels at 0.9 s of lateness.
+
+`TransientStallTest` covers pauses, disk stalls and slow syncs. The old code fails only its pauses of the whole machine for 1.4 and 1.8 s. Two attempts to reproduce
+the missed reset in the simulator passed without the fix, so that has no test. The suspensions in `steady` and `all_channels` were not traced.
+
+Real runs shared three to six cores with one or two other runs, at load averages of 20 to 150. They show effects and not their sizes.
+
+| Step | Failed `shortages` seeds | Real runs |
+| --- | --- | --- |
+| f78fa40 | 34 of 192 | `capacity_loss` passed 2 of 2, `disk_capacity_loss` 1 of 1, and `short_shortages` 0 of 1 |
+| Batches in source time, and faster growth of the limit | 31 of 192 | |
+| The same, with the whole burst in the old estimate (dropped) | 42 of 192 | |
+| Candidate C, speeds that include the latest channels, no cost of suspensions on a disk | 27 of 192 | `short_shortages` passed from here on |
+| The new limit, with a target of 120 ms | 22 of 192 | The limit still collapsed in the simulator at a commit latency of 100 ms, so a loop gets 250 ms or more |
+| No decrease while the delay is far below the target (dropped) | No change | The limit oscillates, and each trough delayed the decision by 0.2 s: 2.04 s in `disk_capacity_loss` |
+| 1dcba58, a change of the coordinator, with the old ingest | 22 of 192 | |
+| 1dcba58 with the new limit and speed | 12 of 192 | |
+| A floor of 333 ms in flight under a cutoff (dropped) | | Disk commits took 0.5 s after the decrease, and channels were 2 s late |
+| A lead time that barely depends on the speed (dropped) | 23 of 384 | Survivors of `capacity_loss` peaked at 1.5 to 2.1 s |
+| A leader counts as paused after any gap of 250 ms (dropped) | | In seed 360 a slow leader always had such gaps, and its channel was 6 s late |
+| 38ddc53, which also raises by 15% instead of 7.5% | 14 of 192 | See below |
+
+Ten of those 14 are needless suspensions, and four are stalls, of which f78fa40 had 25.
+
+| Scenario at 38ddc53 | Passed | The others |
+| --- | --- | --- |
+| `short_shortages` | 4 of 4 | Its p99.9 of 1.27 to 1.37 s is close to the threshold of 1.5 s |
+| `disk_capacity_loss` | 4 of 6 | 2.003 and about 2.45 s late. The second was not traced. Disks now decide 0.1 to 0.4 s later, so the earlier trade between these two scenarios remains |
+| `capacity_loss` | 1 of 5 | Three kept 15 to 18 channels, under 70% of the control run. One was 3 s late |
+| `repair_on_busy_disks` | 0 of 5 | No violation or suspension, but a p99 of 189 to 530 ms against 150. In one earlier trace, a merger limited 31 of the 32 channels |
+| `ingest_capacity_loss` | 0 of 4 | Three had no violation, but ended no channel, which the scenario expects. One kept too few |
+
+`lagging_quorum` suspended nothing at its pause in eight runs, but most of them admitted only a part of the channels on so few cores.
+
+### Still open
+
+- The lateness grows by 0.1 to 0.5 s after a decrease. Serving survivors first at the leader was not built: the suspension notices have the same
+  2 s deadline, so it would only reorder the same work. Cheaper suspended channels and ends might help the survivor count instead.
+- A publisher that switches to an overloaded ingest brings a backlog that `ArrivalClock` does not see. Viewers were 3.2 s late at a measured 1.4 s.
+- In one seed, a channel that its ingest had suspended continued in a new incarnation and was 10 s late, probably with its unread backlog.
+- A suspension lasts 12 to 15 s in about 1% of the seeds, probably because the merger reports no overload while it carries the others.
+- `shortages_and_faults` fails 3 of 900 seeds, and none at 1dcba58; this is not bisected. In seeds 227 and 559, a start is refused for disk speed after the faults have ended.
+  In seed 183, a suspended channel ends just after its publisher has switched ingests, and the publisher gets `channel_ended` without the reason.
