@@ -584,3 +584,20 @@ Three alternating rounds on 32 cores, without a violation or a fallback. 0809dcf
 | `silent_nodes` | 169, 176, 161 | 701, 639, 616 | 62, 66, 71 | 696, 433, 445 |
 | `silent_video` | 239, 237, 144 | 780, 707, 794 | 52, 21, 21 | 492, 397, 384 |
 | `silent_video_full` | 329, 346, 319 | 749, 743, 776 | 83, 99, 55 | 566, 358, 443 |
+
+# df319ce against 92903f1
+
+Three alternating rounds of `all_channels` on 32 cores, which waited 83, 9 and 7 s for the host at 92903f1, and 84, 7 and 14 s at df319ce.
+
+| Figure | 92903f1 | df319ce |
+| --- | --- | --- |
+| Violations | **59**, 0, 0 | 0, 0, 0 |
+| Added p50, ms (limit 20) | **76, 40, 29** | **96, 33, 40** |
+| Added p99, ms | 696, 212, 149 | 338, 157, 417 |
+| Gap after the video processor's SIGKILL, ms | 269, 258, 235 | 293, 222, 244 |
+| Gap after the merger's SIGKILL, ms | 908, 369, 343 | 735, 417, 485 |
+| Channels per core | 175, 169, 166 | 177, 173, 173 |
+
+The longer gap and the suspensions of 6b5d4eb are gone. A brief lag had started the ingests' pacing at 32 units in flight, where a merger
+needs thousands. All six runs have one entry in `failures`: the log audit lagged by more than the retention, so it could not verify
+0.4 to 1.7 million acknowledged units.

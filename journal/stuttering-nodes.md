@@ -83,3 +83,19 @@ that gap is one frame interval plus the time to suspect a node and hedge, about 
 - In the zone runs, the five replaced mergers were removed with `node remove` after the partition. An earlier run on 14bd547, without that, had 538 stalls and
   724 missing units; [a copy without a quorum](last-copy.md#a-copy-without-a-quorum) and
   [a faster takeover](coordinator-election.md#a-lost-quorum-during-a-takeover) came from it.
+
+### A third series, with fewer wake-ups
+
+The same method on other machines, under replacement and injected pauses. No run had a violation, a suspension or a fallback.
+
+| Code | Added p50 / p99 / p99.9, ms | Longest gap, ms | Channels per core | Paused machines |
+| --- | --- | --- | --- | --- |
+| b9ee5c2 | 22 / 60 / 106 | 345 | 31.1 | 4; 3.0% |
+| 92903f1 | 20 / 97 / 150 | 438 | 25.3 | 2; 0.7% |
+| b9ee5c2 | 21 / 54 / 132 | 629 | 31.5 | 3; 1.7% |
+| 92903f1 | 21 / 103 / 206 | 525 | 25.5 | 2; 0.8% |
+| b9ee5c2 | 21 / 78 / 184 | 451 | 31.7 | 7; 5.0% |
+| 92903f1 | 20 / 90 / 143 | 345 | 25.3 | 3; 1.4% |
+
+The gaps of 345 and 629 ms of b9ee5c2 followed a video processor's replacement; that of 451 ms came at no injected failure.
+The ratio of channels per core rose from 1.15 to 1.24, and the median delay is now 0.3 to 2 ms above the release's instead of 1 to 5 ms below it.
