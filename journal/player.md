@@ -100,6 +100,21 @@ Four native viewers of 2.5 Mbit/s on a link of 4 Mbit/s timed out with "no data 
 network namespace opened 40 and 39 connections in 15 s, against 62 and 54. The edge still closes such viewers with `too_slow`; the other
 connections were not traced.
 
+`measure_full_link.py` now counts them. Three further changes were measured only together: after a hedge has lost, the timeouts stay 1 s longer until the backlog
+has arrived; so do those of a message that arrives slowly; and new handshakes inherit up to 1 s. Four viewers for 15 s, three alternating runs:
+
+| Link, kbit/s | Connections before | After | Received kbit/s before | After |
+| --- | --- | --- | --- | --- |
+| 8,000 | 16, 17, 27 | 11, 15, 7 | 5,112 to 6,245 | 6,161 to 6,853 |
+| 4,000 | 22, 20, 23 | 12, 14, 13 | 2,664 to 2,901 | 2,962 to 3,051 |
+| 1,000 | 25, 34, 34 | 21, 19, 23 | 196 to 549 | 476 to 712 |
+
+Four are the first connections, and up to four follow `too_slow`. The rest probably come from losses at the start, before a viewer has any evidence about
+its link. Longer timeouts for every new viewer would remove them, but would slow its failover. Whether a full link caused the disconnects of the
+run with 2,000 channels is still not proven.
+
+A page that keeps the best rendition opened no hedge in 15 s on a full link, in six runs, and reconnected once in each.
+
 ## Several HLS players
 
 Three players of one language did not stall, probably because Chromium shares equal requests. Four of different languages stalled 3 to 9
