@@ -191,3 +191,59 @@ These limits remain:
 - The error for a lost log has the code `cursor_expired`, which the protocol's table of errors describes only as older than the retention.
 - The failure of two replicas with the active coordinator leaves a margin of only 60 ms to the limit of 2 s.
 - The added delay of 2.17 s in `--shortage --seed 12103` is still not traced. That seed, `--fleet`, `--noisy` and `--credentials` did not run on this commit.
+
+## The repetition on commit 9251fb1
+
+Fourteen runs, up to five at a time on ten shared cores, at a load of 46 to 111. No completed run was repeated. The runs with sentence stages
+or mixed releases used temporary wrappers. The audit's decoder rejects the new browser message 34, which aborted the first attempts of seeds 13303
+and 13306 before any fault; the wrappers skip it. The audit has no adaptive viewer, so `bench` covered renditions.
+
+| Scenario | Seeds | Result |
+| --- | --- | --- |
+| Default, `--media` | 13304, 13302 | No violation; at most 241 and 409 ms after a processor fault |
+| `--shortage` | 13301, 13307 | No violation; added delays of 1.80 and 1.70 s. Five suspended channels ended with a reason in each |
+| `--majority` | 13310 | No violation; longest gap of 1.94 s |
+| `--failover --credentials` | 13309 | **A confirmed `channel set` was lost** |
+| Default, with every second node of each role on 92903f1 | 13311 | No violation |
+| Default and `--failover`, with synthetic sentence stages | 13303, 13306 | No violation; at most 185 ms after a processor fault |
+| `--majority --round-count 0`, with the same stages | 13312 | **Eight `unexpected_end`, from the documented loss of both disks:** the two holders of a log failed 0.5 s apart |
+| `--media`, with `transcribe` and `translate` as sentence stages | 13313 (`--round-count 0`), 13314 | None in the first. **In the second, HLS lacked 51 pictures and eight beeps** |
+| `bench rendition_faults` | 13305 | No violation; 189 changes of rendition, longest gap of 308 ms |
+| `bench sentence_languages`, reduced to 12 channels | 13308 | **Eight channels suspended for 42 s in total, and a gap of 732 ms.** No wrong unit and no fallback |
+
+**The lost change (open).** `ChannelLifecycle` copies a successor's parameters when its start is requested. The old incarnation stays live until the
+successor does, and its leader confirmed a change about 50 ms before that, without a quorum. The successor ran with the earlier value. It is a race, which needs no load.
+
+**The missing pictures.** The violations that were printed are at the end of an incarnation that lost its quorum. Its delayed output ended 1.6 s before every node lost
+power. The HLS clients had not read the final playlists by then, and the restarted edges answered 404. The clients were probably waiting for the successor's `index.m3u8`;
+HTTP responses have no recorded time. No native output lacked a unit.
+
+**The suspensions** began a few seconds after three more clusters had started on the same cores, and the load generator was paused for 10 s of the run.
+Machine load is the likely cause, but a merger had also returned 2 s earlier. Through the first six faults, the longest gap was 174 ms.
+
+No run checked that a sentence stage loses no word.
+
+### Review of the checks that changed since f78fa40
+
+No existing limit, seed or workload was relaxed.
+
+| Change | Finding |
+| --- | --- |
+| The tests' ffmpeg preloads a library that makes its SRT socket linger | The C++ tests no longer cover the unmodified ffmpeg of the documented command, which can exit without a clean close |
+| `BusyEdgeCoalescesUntilItHasSpareTime` sets 105 ms; `LogFixture` sets `small_commit_interval` to zero | As strict as before, but they no longer test the defaults |
+| The profile `sentences` forbids stalls only under `churn` | Gaps after a lost quorum have no bound for delayed outputs. Section 3 of the guarantees promises 2 s without that exception |
+
+### Review of the suspension checker
+
+It checks the order, the 10 s before an end and the 70% share, and reports suspended channels and seconds. These cases still pass:
+
+- Without a `starve` fault, it checks only the order. If killed nodes permit ends at all, the lowest 116 of 120 channels may end at once.
+- The control run uses the same product. If it suspends one channel, the 70% check passes.
+- One unit that is 500 ms late, in any channel, justifies a suspension. The guarantees name 1 to 1.6 s.
+- A lower channel counts for the order only if it has always used all of the starved nodes of the higher one, so a move can exempt it.
+
+### Review of sentence stages and commit spacing
+
+Reading 8f7ebfa, 82cb63f and 46b54df found no lost unit and no break of a released format: the new fields travel in extensions, which are omitted at their defaults.
+One narrow case was not reproduced. A hedge's candidate may take over after its first position if the stage is slow to start, and the holder completes a sentence and
+disconnects within one tick. Its results may then repeat or omit speech, without a mark.
