@@ -120,7 +120,12 @@ void InputStream::handle_message(Link& link, const OpenInput& message) {
   // gets `unavailable`, so that its ingest opens it again.
   if (is_same_attempt) disconnect_ingest(ErrorCode::unavailable, "the input was opened again");
   disconnect_ingest(ErrorCode::replaced, "a newer connection publishes this channel");
-  end_reason_.clear();
+  if (!input_.is_ended) {
+    end_reason_.clear();
+  } else if (!end_cause_ && !get_end_reason().empty()) {
+    // Only the previous connection knows why the stream has ended, and the directory has no shed_reason yet.
+    end_cause_ = {.code = ErrorCode::capacity_exhausted, .message = get_end_reason()};
+  }
   highest_attempt_ = session.attempt;
   takeover_ = TakeoverPolicy(runtime_.get_observed_time());
   publisher_.emplace(Publisher{
@@ -431,7 +436,7 @@ void InputStream::follow_entry(const ChannelEntry& entry) {
 
 void InputStream::describe_timeline(ChannelReport& report) const {
   report.is_interrupted = input_.is_interrupted;
-  if (input_.is_ended) report.end_reason = end_reason_.empty() ? input_.suspension_reason : end_reason_;
+  if (input_.is_ended) report.end_reason = get_end_reason();
   if (!has_committed_unit_ ||
       (!input_.sources.video.has_session_unit && !input_.sources.audio.has_session_unit))
     return;

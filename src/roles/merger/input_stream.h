@@ -121,6 +121,10 @@ class InputStream {
   bool has_video_started() const { return input_.sources.video.get_end_time() != SourceTime::min(); }
   void queue_progress();
   std::optional<InputSuspension> describe_suspension() const;
+  /// Of a stream that has ended. It is empty unless the cause was a lack of capacity.
+  const std::string& get_end_reason() const {
+    return end_reason_.empty() ? input_.suspension_reason : end_reason_;
+  }
 
   Runtime& runtime_;
   ChannelId channel_;

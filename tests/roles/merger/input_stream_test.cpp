@@ -133,6 +133,48 @@ TEST(InputStreamRateTest, SourceWithALowRateIsNotSilentBetweenItsUnits) {
   EXPECT_TRUE(log.state.get_input().rejected.empty());
 }
 
+/// A publisher switches ingests after its stream has ended, but before the directory shows the end.
+class EndedInputTest : public InputStreamTest {
+ protected:
+  EndedInputTest() { input.handle_message(link, OpenInput{.session = {.id = 1}}); }
+
+  /// Returns the last InputProgress that the second ingest receives.
+  InputProgress reopen_after_end(const std::string& end_reason) {
+    input.handle_message(link, EndInput{.reason = end_reason});
+    input.admit_units();
+
+    InputProgress reply;
+    const auto store_reply = [&reply](Link&, const Frame& frame) {
+      dispatch_frame<InputProgress>(frame, [&reply](const InputProgress& message) { reply = message; });
+    };
+    const LinkPool::Handlers handlers{
+        .on_frame = store_reply, .on_up = [](Link&) {}, .on_down = [](Link&, LinkLoss) {}};
+    LinkPool ingest_links(simulation.add_host("ingest"), {NodeId{1}, Role::ingest}, handlers);
+    LinkPool merger_links(host, {NodeId{2}, Role::merger}, handlers);
+    Link& second_link = merger_links.dial_peer(NodeId{1}, ingest_links.listen("ingest:1"));
+    simulation.run_for(100ms);
+    input.handle_message(second_link, OpenInput{.session = {.id = 1, .attempt = 1}});
+    input.acknowledge_units(log.state.get_next_index());
+    simulation.run_for(100ms);
+    input.close_all(second_link);
+    EXPECT_TRUE(reply.progress.is_ended);
+    return reply;
+  }
+};
+
+TEST_F(EndedInputTest, ReportsTheEndReasonOfTheFirstIngest) {
+  const Error cause = reopen_after_end("overloaded").end_cause.value_or(Error{});
+  EXPECT_EQ(cause.code, ErrorCode::capacity_exhausted);
+  EXPECT_EQ(cause.message, "overloaded");
+}
+
+TEST_F(EndedInputTest, ReportsTheLoggedSuspensionWithoutAnEndReason) {
+  input.handle_message(link, SuspendInput{.reason = "suspended"});
+  EXPECT_EQ(reopen_after_end("").end_cause.value_or(Error{}).message, "suspended");
+}
+
+TEST_F(EndedInputTest, ReportsNoCauseAfterANormalEnd) { EXPECT_FALSE(reopen_after_end("").end_cause); }
+
 /// An incarnation that continues a lost one, opened by the publisher of that one.
 class ContinuationTest : public InputStreamTest {
  protected:
