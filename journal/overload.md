@@ -263,6 +263,15 @@ Ten of those 14 are needless suspensions, and four are stalls, of which f78fa40 
 
 `lagging_quorum` suspended nothing at its pause in eight runs, but most of them admitted only a part of the channels on so few cores.
 
+### Three seeds of `shortages_and_faults`
+
+Three of 900 seeds failed after these changes, and none at 1dcba58. Both causes were older, and neither lost or repeated a unit.
+
+- In seed 183, an ingest ended a suspended channel, and the publisher switched ingests before the end was committed. The leader discarded the reason when the
+  input was opened again, so the publisher got `channel_ended`. The leader now answers with `capacity_exhausted` and the reason that it reports to the coordinator.
+- In seeds 227 and 559, the simulator's check was wrong. Faults had delayed the start of a channel with `may_be_refused`, which was then refused 2.6 and 1.0 s after a
+  slow disk had recovered, within the load signal's window of 3 s. The check accepted that refusal only before the last fault ended, and otherwise waited for output.
+
 ### Still open
 
 - The lateness grows by 0.1 to 0.5 s after a decrease. Serving survivors first at the leader was not built: the suspension notices have the same
@@ -270,5 +279,3 @@ Ten of those 14 are needless suspensions, and four are stalls, of which f78fa40 
 - A publisher that switches to an overloaded ingest brings a backlog that `ArrivalClock` does not see. Viewers were 3.2 s late at a measured 1.4 s.
 - In one seed, a channel that its ingest had suspended continued in a new incarnation and was 10 s late, probably with its unread backlog.
 - A suspension lasts 12 to 15 s in about 1% of the seeds, probably because the merger reports no overload while it carries the others.
-- `shortages_and_faults` fails 3 of 900 seeds, and none at 1dcba58; this is not bisected. In seeds 227 and 559, a start is refused for disk speed after the faults have ended.
-  In seed 183, a suspended channel ends just after its publisher has switched ingests, and the publisher gets `channel_ended` without the reason.

@@ -76,6 +76,8 @@ class ChannelWorkload {
   bool is_stream_ended() const { return stream_end_time_.has_value(); }
   /// The cluster has refused or ended the channel for lack of capacity.
   bool lacks_capacity() const { return lacks_capacity_; }
+  /// Admission has refused the channel, which WorkloadOptions::may_be_refused allows.
+  bool is_refused() const { return lacks_capacity_ && incarnations_.empty(); }
   bool is_finished() const;
   /// Reports the clients that have not finished, or else the units that are missing from an output.
   void check_end_state();

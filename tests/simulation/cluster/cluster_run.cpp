@@ -108,10 +108,12 @@ void ClusterRun::finish_channels() {
   }
   for (ChannelWorkload& workload : workloads_) {
     if (workload.is_stream_ended()) continue;
-    if (!wait_until([&] { return workload.is_healthy(); }, recovery_timeout)) {
+    // A start that the faults have delayed may get its refusal only now.
+    if (!wait_until([&] { return workload.is_healthy() || workload.is_refused(); }, recovery_timeout)) {
       violations_.add("stalled_recovery", "name={} has no processed live output {} s after the last fault",
                       workload.get_config().request.name, recovery_timeout / 1s);
     }
+    if (workload.is_refused()) continue;
     check_history(workload);
     if (!violations_.empty()) return;
     if (plan_.profile == FaultProfile::processors) check_processor_isolation(workload);
