@@ -271,8 +271,11 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
                                        state_.get_pool_usage(Source::video))
                               .tracks;
   }
-  // A channel that continues on a new incarnation keeps its processor reservation.
   const ChannelEntry* predecessor = find_predecessor(start);
+  // The predecessor can confirm a change of parameters while this start is queued.
+  if (start.is_continuation && predecessor != nullptr && predecessor->config)
+    inherit_parameters(start.config, *predecessor->config);
+  // A channel that continues on a new incarnation keeps its processor reservation.
   const bool has_reservation = predecessor != nullptr && predecessor->state == ChannelState::live &&
                                predecessor->config && predecessor->config->tracks == start.config.tracks;
   if (!has_reservation) {

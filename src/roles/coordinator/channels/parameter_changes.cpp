@@ -77,6 +77,8 @@ void ParameterChanges::handle_report(const ChannelReport& report) {
     return;
   const ParameterChange& change = entry->config->parameter_change;
   if (!change.is_pending() || report.parameter_result->version != change.version) return;
+  // A successor that is starting has already inherited the old parameters.
+  if (state_.get_view().find_channel_by_name(entry->name) != entry) return;
   const std::optional<std::string>& error = report.parameter_result->error;
   finish_change(entry->id, error ? AdminOutcome::invalid_request : AdminOutcome::ok, error.value_or(""));
 }
