@@ -6,8 +6,8 @@ from itertools import pairwise
 import media_decoder
 from check_publishers import Violation
 from media_decoder import BLACK_INDEX, Content
-from protocol import (AUDIO, KEYFRAME, LANGUAGES, VIDEO, WITHHELD, Bundle, ChannelDescription, TrackHeader,
-                      Unit, VideoFiller, WatchAccepted, WatchRequest)
+from protocol import (AUDIO, KEYFRAME, LANGUAGES, VIDEO, WITHHELD, Bundle, ChannelDescription, OutputDelays,
+                      TrackHeader, Unit, VideoFiller, WatchAccepted, WatchRequest)
 from record import Client
 
 MEDIA_TIME_OFFSET_US = 10_000_000
@@ -17,7 +17,8 @@ ADTS_HEADER_SIZE = 7
 
 
 def check_descriptions(client: Client, language: str) -> Iterator[Violation]:
-    for (_, message), (_, following) in pairwise(client.events):
+    messages = (message for _, message in client.events if not isinstance(message, OutputDelays))
+    for message, following in pairwise(messages):
         if isinstance(message, WatchAccepted) and not isinstance(following, WatchRequest) and not (
                 isinstance(following, ChannelDescription) and following.language == language
                 and {name for name, _ in following.outputs} >= set(LANGUAGES)):

@@ -1,6 +1,7 @@
 """Shows that each check of real channels can fail, with media that ffmpeg encodes and decodes."""
 
 import re
+import struct
 import subprocess
 import unittest
 from collections.abc import Callable
@@ -11,9 +12,10 @@ from typing import Any
 from check_browser import ADTS_HEADER_SIZE
 from checker import Checker
 from media_clients import AUDIO_SOURCE, VIDEO_SOURCE
+from media_decoder import decode_fragments
 from protocol import (AUDIO, FALLBACK, FALLBACK_EPOCH, KEYFRAME, LANGUAGES, UNTRANSLATED, VIDEO, WITHHELD,
-                      Bundle, ChannelDescription, Cursor, EndOfStream, OutputUnit, TrackHeader, Unit,
-                      WatchAccepted, WatchRequest, compute_crc32c)
+                      Bundle, ChannelDescription, Cursor, EndOfStream, OutputDelays, OutputUnit, TrackHeader,
+                      Unit, WatchAccepted, WatchRequest, compute_crc32c, decode_message, encode_frame)
 from record import Client, EncoderSession, Event, HttpResponse, Record
 
 CHANNEL = "real"
@@ -202,6 +204,27 @@ class MediaCheckerTest(unittest.TestCase):
         record = make_record()
         add_browser_viewer(record)
         self.assertEqual(Checker(record, channel_capacity=1).find_violations(), [])
+
+    def test_accepts_output_delays_but_still_requires_description(self) -> None:
+        record = make_record()
+        events = add_browser_viewer(record).events
+        delays = OutputDelays((6000, 0, 0, 0))
+        self.assertEqual(decode_message(encode_frame(34, struct.pack("<5I", 4, 6000, 0, 0, 0))), delays)
+        events.insert(2, Event(0, delays))
+        self.assertEqual(Checker(record, channel_capacity=1).find_violations(), [])
+        events.pop(3)
+        violations = Checker(record, channel_capacity=1).find_violations()
+        self.assertEqual([violation.kind for violation in violations], ["browser_wrong_description"])
+
+    def test_decodes_audio_times_after_timestamp_jump_of_60_days(self) -> None:
+        offset_s = 60 * 86_400
+        expected = decode_fragments(encode_audio(FRAGMENT_FORMAT), is_video=False)
+        actual = decode_fragments(encode_audio(f"{FRAGMENT_FORMAT} -output_ts_offset {offset_s + 10}"),
+                                  is_video=False)
+        self.assertEqual((len(expected.beep_times), len(actual.beep_times), actual.errors), (2, 2, []))
+        for actual_us, expected_us in zip((*actual.beep_times, actual.audio_end_time),
+                                          (*expected.beep_times, expected.audio_end_time)):
+            self.assertAlmostEqual(actual_us - offset_s * 10**6, expected_us, delta=100)
 
     def test_reports_each_alteration(self) -> None:
         for index, (expected_kind, alter_record) in enumerate(ALTERATIONS):

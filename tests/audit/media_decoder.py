@@ -48,14 +48,18 @@ def decode_video(data: bytes, input_format: str) -> tuple[list[int], list[int], 
 def decode_audio(data: bytes, input_format: str) -> tuple[list[float], float, int, list[str]]:
     """Returns the start of each beep and the end in seconds, the sample rate, and the decoder's errors."""
     band_pass = f"bandpass=f={BEEP_FREQUENCY_HZ}:t=h:w=600,"
+    # silencedetect prints six significant digits, and a successor's timeline may start after months.
     _, log, errors = run_ffmpeg(
-        data, input_format,
-        f"-af apad=pad_dur={PADDING_DURATION_S},{band_pass * 3}silencedetect=n=-44dB:d=0.02 -f null")
+        data, input_format, f"-af ashowinfo,asetpts=PTS-STARTPTS,apad=pad_dur={PADDING_DURATION_S},"
+                            f"{band_pass * 3}silencedetect=n=-44dB:d=0.02 -f null")
+    first_frame = re.search(r" n:0 pts:(-?\d+) .*? rate:(\d+)", log)
+    offset_s = int(first_frame[1]) / int(first_frame[2]) if first_frame else 0
     padded_end_s = max(map(float, re.findall(r"silence_end: ([\d.]+)", log)), default=0)
     sounds = re.findall(r"silence_end: ([\d.]+).*?silence_start: ([\d.]+)", log, re.DOTALL)
     sample_rate = re.search(r"(\d+) Hz", log)
-    return ([float(start) for start, end in sounds if float(end) - float(start) > MIN_BEEP_DURATION_S],
-            padded_end_s - PADDING_DURATION_S, int(sample_rate[1]) if sample_rate else 0, errors)
+    return ([offset_s + float(start) for start, end in sounds
+             if float(end) - float(start) > MIN_BEEP_DURATION_S],
+            offset_s + padded_end_s - PADDING_DURATION_S, int(sample_rate[1]) if sample_rate else 0, errors)
 
 
 def decode_units(frames: list[Unit], packets: list[Unit]) -> Content:

@@ -68,6 +68,15 @@ class MediaScenario(Scenario):
             for incarnation, replicas in replica_sets.items()
             if len(set(replicas) - set(nodes)) < QUORUM_SIZE]
 
+    async def overlap_faults(self, action: str, all_mergers: bool) -> None:
+        """Records a restart of all mergers as a quorum loss, because a restarted merger counts as failed."""
+        incarnations = self.list_incarnations()
+        await super().overlap_faults(action, all_mergers)
+        if all_mergers and action in ("kill", "power_loss"):
+            start = max(node.outages[-1].start for node in self.cluster.nodes["merger"])
+            self.record.quorum_losses += [QuorumLoss(incarnation, Interval(start, time.monotonic()))
+                                          for _, incarnation in incarnations]
+
     async def run_round(self) -> None:
         await self.pause_briefly(list(self.cluster.nodes))
         steps = [(action, all_mergers) for all_mergers in (False, True)

@@ -146,6 +146,10 @@ class ChannelDescription(NamedTuple):
     edges: tuple[str, ...]
 
 
+class OutputDelays(NamedTuple):
+    delays_ms: tuple[int, ...]
+
+
 class TrackHeader(NamedTuple):
     source: int
     codec: str
@@ -160,7 +164,8 @@ class VideoFiller(NamedTuple):
 
 ClientMessage = PublishRequest | WatchRequest | Unit | EndOfStream | bytes
 ServerMessage = (Error | Progress | WatchAccepted | Bundle | EndOfStream | SalvageAvailable | SwitchServer
-                 | ServerBusy | ChannelSuspension | ChannelDescription | TrackHeader | VideoFiller)
+                 | ServerBusy | ChannelSuspension | ChannelDescription | OutputDelays | TrackHeader
+                 | VideoFiller)
 
 
 @cache
@@ -293,6 +298,8 @@ def decode_message(frame: bytes) -> ServerMessage | None:
                                   reader.read_bytes(), reader.read_integer())
         case 1, 32:
             message = VideoFiller(reader.read_bytes())
+        case 1, 34:
+            message = OutputDelays(tuple(reader.read_integer() for _ in range(reader.read_integer())))
         case _:
             raise ValueError(f"undocumented frame: {version=} {message_type=}")
     if not reader.offset == body_size == len(reader.body):
