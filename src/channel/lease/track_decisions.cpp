@@ -200,8 +200,9 @@ void Track::grant_candidate(Position start, Instant now) {
     context_.recent_moves.push_back({index_, previous_node, candidate_->get_node(), last_lease_end_, now});
   }
 
-  // The rest of the old lease's sentence is lost, and one fallback marks that.
-  if (is_sentence_open_) {
+  // One fallback marks lost words: the rest of the old lease's sentence, or those that a candidate which
+  // started earlier has put before the watermark.
+  if (is_sentence_open_ || (has_sentences() && is_candidate_passed() && !is_last_decision_fallback_)) {
     log_fallback(FallbackReason::deadline);
     start = get_watermark();
   }
