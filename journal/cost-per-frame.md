@@ -2,7 +2,7 @@
 
 **Problem.** With eight led channels per merger, little batches by itself. One channel-second took 1,400 data segments and 110
 commits, although only 30 commits release a bundle. The target was 2.5 times the channels per core of 92903f1. **It is missed:
-the gain is 1.6 times on one machine. On separate ones it was at most 1.2 times before [the last two changes](#fewer-wake-ups).**
+the gain is 1.6 times on one machine. On separate ones it is [1.24 times](stuttering-nodes.md#a-third-series-with-fewer-wake-ups).**
 
 **Method.** `scenarios/sparse_layout.toml` in its own network namespace, with the logs on tmpfs, on a shared machine at a load of
 7 to 15. Segments come from `/proc/net`, and include 250 between edges and viewers. CPU time and wake-ups come from each thread's

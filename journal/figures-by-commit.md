@@ -601,3 +601,30 @@ Three alternating rounds of `all_channels` on 32 cores, which waited 83, 9 and 7
 The longer gap and the suspensions of 6b5d4eb are gone. A brief lag had started the ingests' pacing at 32 units in flight, where a merger
 needs thousands. All six runs have one entry in `failures`: the log audit lagged by more than the retention, so it could not verify
 0.4 to 1.7 million acknowledged units.
+
+# 9251fb1 on two machines
+
+Each cell is the added p50 / p99 / p99.9 and the longest gap, in ms. Bold runs failed their scenario's limits. No run of 9251fb1 had a violation or a suspension.
+
+The first machine had a contended host: its 32 cores waited for 1,035, 761 and 134 s in the three rounds of 376 s. `steady` alternated with 92903f1, which had 219, 91 and 0 violations.
+
+| Scenario | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| `steady` at 92903f1 | **25 / 1,183 / 2,099; 1,496** | **9 / 799 / 1,285; 847** | **6 / 88 / 118; 103** |
+| `steady` | **22 / 763 / 886; 368** | **9 / 512 / 640; 249** | **7 / 293 / 456; 300** |
+| `stuttering_nodes` | **11 / 22 / 29; 145** | 11 / 18 / 22; 135 | 10 / 15 / 18; 143 |
+| `mixed_video` | **81 / 520 / 571; 263** | **76 / 417 / 591; 243** | 10 / 87 / 165; 131 |
+| `heavy_video` | **53 / 215 / 293; 315** | 37 / 178 / 255; 353 | 14 / 182 / 234; 214 |
+| `packed_processors` | **443 / 973 / 1,039; 427**, 0.05% fallback | **170 / 783 / 835; 337** | 19 / 73 / 97; 259 |
+| `sentence_languages` | 2 / 13 / 20; 166 | 2 / 13 / 17; 166 | 2 / 12 / 14; 138 |
+
+On the second machine, compilers and other tests ran beside the first round.
+
+| Scenario | Round 1 | Round 2 | Round 3 | Round 4 |
+| --- | --- | --- | --- | --- |
+| `heavy_video` | **50 / 361 / 428; 350** | 15 / 97 / 211; 317 | 17 / 55 / 142; 205 | 13 / 45 / 135; 238 |
+| `packed_processors` | **474 / 1,034 / 1,085; 769**, 0.46% fallback | 26 / 80 / 102; 167 | 28 / 88 / 118; 185 | 20 / 73 / 110; 138 |
+| `stuttering_nodes` | 9 / 14 / 16; 144 | 9 / 15 / 17; 137 | 9 / 13 / 15; 129 | |
+
+There, one run of `steady` passed with a p99 of 10 ms, and one of `heavy_video` at 92903f1 had 12 / 96 / 143; 187. So the median of a channel with lanes
+is probably 1 to 5 ms above the release's. Such a frame passes two commits, and small commits are now spaced.
