@@ -247,3 +247,20 @@ It checks the order, the 10 s before an end and the 70% share, and reports suspe
 Reading 8f7ebfa, 82cb63f and 46b54df found no lost unit and no break of a released format: the new fields travel in extensions, which are omitted at their defaults.
 One narrow case was not reproduced. A hedge's candidate may take over after its first position if the stage is slow to start, and the holder completes a sentence and
 disconnects within one tick. Its results may then repeat or omit speech, without a mark.
+
+## The repetition on commit 199f35f
+
+One cluster ran at a time, beside a CI run, at a load average of 18 to 69 on 32 cores. No failed run was repeated.
+
+| Scenario | Seeds | Result |
+| --- | --- | --- |
+| `--failover --credentials` | 13309 | No violation in 29 confirmed parameter changes. 7a2a44a addresses the lost change above; the seed does not determine that race, so one pass is weak evidence |
+| `--media --round-count 0` | 1, twice | No violation |
+| Default | 13401 | No violation; at most 178 ms after a processor fault |
+| `--failover` | 13403 | No violation in 25 confirmed parameter changes; 259 ms after a processor fault |
+| `--shortage` | 13402 | **Eight `stall` violations: added delays of 2.12 to 2.41 s in four of ten channels,** including the two highest. No other violation; longest gap of 582 ms |
+
+**The added delay (open).** All three disks were limited to 40% of the required bandwidth. After 2.08 s, the two channels that were traced had 1.2 to 1.4 s
+of unacknowledged units, no channel was suspended yet, and a merger that led four channels paused for 1.25 s. The first suspensions came 2.53 s after the limit,
+and seven channels were suspended by 3.03 s, too late for the units already queued. Section 5 of the guarantees lists this case, a node failure during an overload,
+as a known violation. The contributions of the pause and of the machine's load were not separated.
