@@ -38,3 +38,9 @@ start together, so their 5 ms frames queue on two cores.
   that far behind lose their cursor, but we did not establish that this explains every missing unit. CI therefore runs no
   build beside the scenarios, and `cpu_bound`, `overload` and `rebalance` alone. The others share the machine by their
   declared cores, which are 2.4 to 4.2 times their mean use; one at a time, all took 16 minutes.
+
+## A shared disk in CTest
+
+In one run, `slow_translation` and `small_disks` suspended channels 45 s after their start. The two other scenarios whose logs were read slowed at the same moment,
+and the machine waited for its disk for a fifth of that minute. `merger_churn` ran beside them and allocates over 20 GB, so it now runs alone. That it caused
+the stall is an inference; the host's disk may also have been slow.

@@ -51,6 +51,8 @@ add_scenario_test(translation_failure 12 fault_scenario)
 # These saturate their processors or use most of the cores that they declare, so a neighbor would make them miss the
 # promise to resume within 2 s.
 set_tests_properties(scenario.smoke scenario.cpu_bound scenario.overload scenario.rebalance PROPERTIES RUN_SERIAL ON)
+# It allocates over 20 GB, which can saturate the disk that its neighbors share.
+set_tests_properties(scenario.merger_churn PROPERTIES RUN_SERIAL ON)
 
 add_test(NAME scenario.brief_contention
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_contended_scenario.sh $<TARGET_FILE:tracksplit>
