@@ -9,7 +9,7 @@ namespace tracksplit {
 
 inline constexpr uint16_t client_protocol_version = 1;
 
-inline constexpr uint16_t peer_protocol_version = 3;
+inline constexpr uint16_t peer_protocol_version = 4;
 /// There is no upper bound: of two nodes, the newer one decides whether they can work together.
 inline constexpr uint16_t min_peer_protocol_version = 2;
 
