@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+
+#include "protocol/stored/directory_entries.h"
+
+namespace tracksplit {
+
+/// Returns the lowest incarnation of `name` that continues `earlier`, in any state, or null. The latest
+/// incarnation of a name can be several steps ahead, or belong to a later broadcast. `view` is a Directory or
+/// a DirectoryView, and need not hold `earlier` any more.
+template <class View>
+const ChannelEntry* find_next_incarnation(const View& view, const std::string& name, ChannelId earlier) {
+  const ChannelEntry* latest = view.find_channel_by_name(name);
+  if (latest == nullptr || latest->id <= earlier) return nullptr;
+  // The timelines of one name do not overlap, so only the first later incarnation can continue `earlier`.
+  auto item = view.get_channels().upper_bound(earlier);
+  while (item->second.name != name) ++item;
+  return item->second.is_continuation_of(earlier) ? &item->second : nullptr;
+}
+
+/// Returns the highest incarnation of `name` that continues `earlier`, in any state, or null.
+template <class View>
+const ChannelEntry* find_last_continuation(const View& view, const std::string& name, ChannelId earlier) {
+  const ChannelEntry* last = nullptr;
+  while (const ChannelEntry* next = find_next_incarnation(view, name, last == nullptr ? earlier : last->id))
+    last = next;
+  return last;
+}
+
+}  // namespace tracksplit
