@@ -9,7 +9,7 @@ namespace tracksplit {
 /// Parses one request with Beast, without the allocation per header of Beast's own message type.
 class RequestParser final : public boost::beast::http::basic_parser<true> {
  public:
-  RequestParser(uint32_t max_header_size, size_t max_body_size) {
+  RequestParser(uint32_t max_header_size, size_t max_body_size) : max_header_size_(max_header_size) {
     header_limit(max_header_size);
     body_limit(max_body_size);
     request_.path.reserve(usual_path_size);
@@ -33,8 +33,10 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
     request_.method = is_head_request_ ? Text("GET") : method_name;
     request_.set_target(target);
   }
-  void on_field_impl(boost::beast::http::field, Text name, Text value, ErrorCode&) override {
+  void on_field_impl(boost::beast::http::field, Text name, Text value, ErrorCode& error) override {
     ((request_.header_lines.append(name) += ':').append(value)) += '\n';
+    // Beast applies header_limit to each call of put(), not to the sum of a request's fields and trailers.
+    if (request_.header_lines.size() > max_header_size_) error = boost::beast::http::error::header_limit;
   }
   size_t on_body_impl(Text body, ErrorCode&) override {
     request_.body.append(body);
@@ -49,6 +51,7 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
   void on_chunk_header_impl(uint64_t, Text, ErrorCode&) override {}
   void on_finish_impl(ErrorCode&) override {}
 
+  size_t max_header_size_;
   HttpRequest request_;
   bool is_head_request_ = false;
 };

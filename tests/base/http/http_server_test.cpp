@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "base/http/request_parser.h"
 #include "base/net/socket.h"
 
 namespace tracksplit {
@@ -80,6 +81,20 @@ TEST_F(HttpServerTest, RefusesMalformedAndOversizedRequests) {
   EXPECT_THAT(exchange_text("GET /" + std::string(20'000, 'x')), StartsWith("HTTP/1.1 431 "));
   EXPECT_THAT(exchange_text("POST / HTTP/1.1\r\nContent-Length: 9999999\r\n\r\n"),
               StartsWith("HTTP/1.1 413 "));
+}
+
+TEST(RequestParser, LimitsTheSumOfFieldsThatArriveSeparately) {
+  constexpr size_t max_header_size = 8192;
+  RequestParser parser(max_header_size, 0);
+  std::string input = "GET / HTTP/1.1\r\nX";
+  boost::beast::error_code error = boost::beast::http::error::need_more;
+  size_t field_count = 0;
+  for (; error == boost::beast::http::error::need_more && field_count < 100; ++field_count) {
+    input += "-Field: " + std::string(1000, 'x') + "\r\nX";
+    input.erase(0, parser.put(boost::asio::buffer(input), error));
+  }
+  EXPECT_EQ(error, boost::beast::http::error::header_limit);
+  EXPECT_EQ(field_count, 9);
 }
 
 TEST_F(HttpServerTest, ClosesAConnectionWhoseRequestNeverEnds) { EXPECT_EQ(exchange_text("GET / HT"), ""); }
