@@ -290,6 +290,11 @@ class PlaybackTest(unittest.TestCase):
         for token, reason in (("", b"missing"), (tokens[3], b"not valid")):
             response = fetch_response(url.replace(tokens[0], token))
             self.assertEqual((response.status, reason in response.body), (403, True))
+        # Decoded, this path equals the path and the query of the cached segment.
+        encoded_url = url.replace(f"?token={tokens[0]}&", "%3F")
+        self.assertIn("%3Fcluster=", encoded_url)
+        self.assertEqual(fetch_response(encoded_url).status, 403)
+        self.assertEqual(fetch_response(f"http://{address}/?token={tokens[0]}").status, 200)
 
         # The playlists of a channel stay open while its encoder may reconnect.
         self.addCleanup(encoders["sport"].kill)
