@@ -102,7 +102,8 @@ void EtcdProgram::start_process(const fs::path& data_directory, const std::strin
   arguments.insert(arguments.end(), mode_arguments.begin(), mode_arguments.end());
   if (options_.tls) add_tls_arguments(arguments, *options_.tls);
   limit_log_size();
-  process_.emplace(arguments, log_path_);
+  // A proxy in the environment is meant for the webhook. etcd would use it to reach its peers and itself.
+  process_.emplace(arguments, log_path_, std::vector<std::string>{"no_proxy=*", "NO_PROXY=*"});
 }
 
 }  // namespace tracksplit

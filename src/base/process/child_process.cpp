@@ -18,13 +18,15 @@ constexpr Duration poll_interval = 5ms;
 
 }  // namespace
 
-ChildProcess::ChildProcess(const std::vector<std::string>& arguments, const std::filesystem::path& log_path) {
+ChildProcess::ChildProcess(const std::vector<std::string>& arguments, const std::filesystem::path& log_path,
+                           const std::vector<std::string>& environment) {
   const UniqueDescriptor log = open_file(log_path, O_WRONLY | O_CREAT | O_APPEND);
   const auto end_with_parent = [parent = getpid()] {
     // The parent may have ended before the prctl call.
     if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent) _exit(EXIT_FAILURE);
   };
   pid_ = spawn_process({.arguments = arguments,
+                        .environment = environment,
                         .standard_output = log.get(),
                         .standard_error = log.get(),
                         .prepare_child = end_with_parent});

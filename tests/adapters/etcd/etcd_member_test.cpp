@@ -195,6 +195,19 @@ TEST_F(EtcdMemberTest, TheClusterFormsAlthoughLearnersExceedTheFirstTimeout) {
   expect_on_all_members("formed");
 }
 
+TEST_F(EtcdMemberTest, EtcdIgnoresAProxyInTheEnvironment) {
+  // etcd never uses a proxy for loopback, so the test checks the variables that exempt all other hosts.
+  program_ = directory_.get_path() / "recording-etcd";
+  std::ofstream(program_)
+      << "#!/bin/sh\ncase $1 in --name=*) echo \"$no_proxy,$NO_PROXY\" >\"$0.txt\";; esac\n"
+         "exec etcd \"$@\"\n";
+  filesystem::permissions(program_, filesystem::perms::owner_all);
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  std::string exempt_hosts;
+  std::ifstream(program_ + ".txt") >> exempt_hosts;
+  EXPECT_EQ(exempt_hosts, "*,*");
+}
+
 TEST_F(EtcdMemberTest, TwoRolledBackMembersWaitForTheThirdAndLoseNothing) {
   start_cluster();
   write_value(0, "old");
