@@ -18,6 +18,7 @@ MERGER_COUNT = 7
 DISK_SIZE = 1100 << 20
 RETENTION_S = 60
 LOAD_CHANNEL_COUNT = 24
+MAX_DETAIL_SIZE = 20_000
 SLOW_SYNC_S = 0.8
 REPLACEMENT_COUNT = 4
 REPLACEMENT_INTERVAL_S = 6
@@ -131,4 +132,6 @@ class FleetScenario(Scenario):
         follower.cancel()
         await self.read_all_outputs()
         if status := await load:
-            raise RuntimeError(f"the load failed its own checks: {status=}; see load.json and load.log")
+            details = "\n".join(path.read_text()[-MAX_DETAIL_SIZE:]
+                                for path in sorted(self.cluster.directory.glob("load.*")))
+            raise RuntimeError(f"the load failed its own checks: {status=}\n{details}")
