@@ -169,8 +169,10 @@ class AccessTest(LeakFixture):
         wait_until(lambda: self.fetch_path("/v1/nodes", address, token).status == 200, "the new key")
         key_path.write_text("short")
         log_path = self.data_directory / "coordinator-0.log"
-        wait_until(lambda: "kept the previous token keys" in log_path.read_text(), "the warning")
-        self.assertEqual(self.fetch_path("/v1/nodes", address, token).status, 200)
+        wait_until(lambda: "refusing the tokens of a key" in log_path.read_text(), "the warning")
+        self.assertEqual(self.fetch_path("/v1/nodes", address, token).status, 401)
+        key_path.write_text("s" * 32)
+        wait_until(lambda: self.fetch_path("/v1/nodes", address, token).status == 200, "the repaired key")
         key_path.unlink()
         wait_until(lambda: self.fetch_path("/v1/nodes", address, token).status == 401, "the key's removal")
 
@@ -270,6 +272,22 @@ class CdnTest(LeakFixture):
             with self.subTest("Cache-Control"):
                 self.assertEqual({each.cache_control.split(",")[0] for each in responses}, {"private"})
         self.assertEqual(self.fetch_path(paths[1], source_host="127.0.0.2").status, 403)
+
+    def test_web_socket_refuses_the_shared_token_in_its_url(self) -> None:
+        self.start_secured_cluster()
+        assert self.tls
+        token = self.issue_token("playback", "*", "--no-expiry")
+        for query, header, expected in ((f"?token={token}", "", b"must be in the Authorization header"),
+                                        ("", f"Authorization: Bearer {token}\r\n", b"no channel")):
+            with self.tls.wrap_socket(open_connection(self.get_address("edge-0", "--http-listen")),
+                                      server_hostname="localhost") as connection:
+                connection.sendall(f"GET /live/news/stream{query} HTTP/1.1\r\nUpgrade: websocket\r\n{header}"
+                                   f"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {'A' * 22}==\r\n\r\n"
+                                   .encode())
+                replies = b""
+                while expected not in replies and (data := connection.recv(4096)):
+                    replies += data
+            self.assertIn(expected, replies)
 
     def test_recreated_cluster_reuses_no_immutable_url(self) -> None:
         segments = []

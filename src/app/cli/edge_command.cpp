@@ -29,8 +29,8 @@ void run_edge(const EdgeFlags& flags) {
         ViewerHandlers{.on_internal_viewer =
                            [&](auto connection) { edge->accept_internal_viewer(std::move(connection)); },
                        .on_browser =
-                           [&](auto connection, auto request) {
-                             edge->accept_browser(std::move(connection), std::move(request));
+                           [&](auto connection, auto request, const auto& refusal) {
+                             edge->accept_browser(std::move(connection), std::move(request), refusal);
                            }},
         HlsOptions{.listen_address = flags.http_listen_address,
                    .check_token = options.node.check_token,

@@ -152,13 +152,15 @@ void write_claim(jwt::jwt_object& token, const char* name, const Value& value) {
 
 }  // namespace
 
+void require_key_size(const TokenKey& key) {
+  if (key.secret.size() >= min_key_size) return;
+  throw std::invalid_argument(fmt::format("the token key {:?} has {} bytes; at least {} are required", key.id,
+                                          key.secret.size(), min_key_size));
+}
+
 TokenSigner::TokenSigner(TokenScope scope, std::vector<TokenKey> keys)
     : scope_(scope), keys_(std::move(keys)) {
-  for (const TokenKey& key : keys_) {
-    if (key.secret.size() >= min_key_size) continue;
-    throw std::invalid_argument(fmt::format("the token key {:?} has {} bytes; at least {} are required",
-                                            key.id, key.secret.size(), min_key_size));
-  }
+  std::ranges::for_each(keys_, require_key_size);
 }
 
 std::string TokenSigner::issue_token(std::string_view channel, std::optional<Time> expiry,

@@ -16,6 +16,9 @@ struct TokenKey {
   std::string secret;
 };
 
+/// Throws std::invalid_argument if the secret is shorter than 32 bytes.
+void require_key_size(const TokenKey& key);
+
 /// What a session token is valid for. HLS playlists carry one instead of the playback token of the request,
 /// because that may be a CDN's.
 struct SessionScope {
@@ -35,7 +38,7 @@ class TokenSigner {
  public:
   using Time = std::chrono::sys_seconds;
 
-  /// The first key signs, and each verifies. Throws std::invalid_argument if one is shorter than 32 bytes.
+  /// The first key signs, and each verifies. Throws like require_key_size. Without keys, no token is valid.
   TokenSigner(TokenScope scope, std::vector<TokenKey> keys);
 
   /// `channel` is empty for the admin scope. Without `expiry` the token lasts as long as the key. Each call

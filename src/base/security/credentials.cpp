@@ -189,17 +189,32 @@ std::vector<std::string> Credentials::list_key_ids(TokenScope scope) const {
   return key_ids;
 }
 
-TokenSigner Credentials::load_token_signer(TokenScope scope, const std::string& key_id) const {
+std::vector<std::string> Credentials::list_accepted_key_ids(TokenScope scope) const {
   std::vector<std::string> key_ids = list_key_ids(scope);
   // Whoever may admit publishers may admit viewers too.
   if (scope == TokenScope::playback)
     std::ranges::copy(list_key_ids(TokenScope::publish), std::back_inserter(key_ids));
+  return key_ids;
+}
+
+TokenKey Credentials::load_token_key(const std::string& key_id) const {
+  const std::string content = read_file(get_key_path(directory_, key_id));
+  // An editor may have added a byte order mark or a carriage return, which must not change the key.
+  const absl::string_view text = absl::StripAsciiWhitespace(absl::StripPrefix(content, "\xEF\xBB\xBF"));
+  TokenKey key{key_id, std::string(absl::StripAsciiWhitespace(text.substr(0, text.find('\n'))))};
+  if (key.secret.size() < text.size() && (key.secret.starts_with('#') || key.secret.starts_with("-----"))) {
+    throw std::invalid_argument(fmt::format(
+        "the token key {:?} starts with a comment or a PEM header; its first line must be the secret",
+        key_id));
+  }
+  require_key_size(key);
+  return key;
+}
+
+TokenSigner Credentials::load_token_signer(TokenScope scope, const std::string& key_id) const {
   std::vector<TokenKey> keys;
-  for (const std::string& id : key_ids) {
-    if (!key_id.empty() && id != key_id) continue;
-    const std::string content = read_file(get_key_path(directory_, id));
-    // An editor may have added a byte order mark or a carriage return, which must not change the key.
-    keys.push_back({id, std::string(absl::StripAsciiWhitespace(absl::StripPrefix(content, "\xEF\xBB\xBF")))});
+  for (const std::string& id : list_accepted_key_ids(scope)) {
+    if (key_id.empty() || id == key_id) keys.push_back(load_token_key(id));
   }
   if (keys.empty()) {
     throw std::runtime_error(

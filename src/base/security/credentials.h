@@ -26,10 +26,14 @@ class Credentials {
   std::shared_ptr<TlsContext> make_tls_context(TlsUsage usage) const {
     return std::make_shared<TlsContext>(usage, get_tls_files());
   }
-  /// Loads the keys of `scope`, or only the one with `key_id`. Throws if there is none, or one is too short.
+  /// Loads the keys of `scope`, or only the one with `key_id`. Throws if there is none, or one is invalid.
   TokenSigner load_token_signer(TokenScope scope, const std::string& key_id = "") const;
   /// The names, without ".key", of the files with keys that were made for `scope`. The main key is first.
   std::vector<std::string> list_key_ids(TokenScope scope) const;
+  /// Like list_key_ids, for all keys whose tokens `scope` accepts.
+  std::vector<std::string> list_accepted_key_ids(TokenScope scope) const;
+  /// The secret is the file's first line. Throws if the file is unreadable or the secret is unsafe.
+  TokenKey load_token_key(const std::string& key_id) const;
 
  private:
   std::filesystem::path directory_;

@@ -35,12 +35,14 @@ struct HlsServer::Impl {
   }
 
   /// On a worker's thread.
-  void pass_browser_to_edge(AcceptedSocket socket, Bytes response, WatchRequest request) {
+  void pass_browser_to_edge(AcceptedSocket socket, Bytes response, WatchRequest request,
+                            std::optional<Error> refusal) {
     edge_loop.post([this, shared = std::make_shared<AcceptedSocket>(std::move(socket)),
-                    response = std::move(response), request = std::move(request)] {
+                    response = std::move(response), request = std::move(request),
+                    refusal = std::move(refusal)] {
       std::unique_ptr<Connection> connection = edge_loop.adopt_socket(std::move(*shared));
       connection->send_encoded(response);
-      handlers.on_browser(std::move(connection), request);
+      handlers.on_browser(std::move(connection), request, refusal);
     });
   }
 

@@ -11,7 +11,9 @@ struct ViewerHandlers {
   /// A viewer that needs no token, and expects a FeedDescription.
   std::function<void(std::unique_ptr<Connection>)> on_internal_viewer;
   /// An open WebSocket (docs/integrating/browser-protocol.md).
-  std::function<void(std::unique_ptr<Connection>, WatchRequest)> on_browser;
+  /// A `refusal` is sent over the WebSocket, because a page cannot read the status of a failed handshake.
+  std::function<void(std::unique_ptr<Connection>, WatchRequest, const std::optional<Error>& refusal)>
+      on_browser;
 };
 
 /// An edge's HTTP port: low-latency HLS, the player page and WebSocket handshakes. docs/integrating/hls.md

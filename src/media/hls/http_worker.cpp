@@ -14,6 +14,8 @@ namespace {
 /// RFC 8216bis, section 6.2.5.2.
 constexpr Duration wait_timeout = 3 * Rendition::target_duration;
 constexpr Duration expiry_interval = 250ms;
+constexpr const char* shared_token_in_url_message =
+    "a token for all channels must be in the Authorization header";
 
 }  // namespace
 
@@ -103,8 +105,7 @@ std::optional<std::string> HttpWorker::authorize_request(HttpServer::RequestId i
   } else {
     verdict = tokens_.check_token(channel, token, now, [&] { return options_.check_token(channel, token); });
   }
-  if (verdict.is_for_all_channels && resource.make_session_token)
-    return "a token for all channels must be in the Authorization header";
+  if (verdict.is_for_all_channels && resource.make_session_token) return shared_token_in_url_message;
   resource.is_for_cdn = verdict.is_for_all_channels;
   return find_token_refusal(verdict, catalog_.get_access_rules()->blocks);
 }
@@ -119,7 +120,12 @@ std::optional<HttpResponse> HttpWorker::open_web_socket(HttpServer::RequestId id
                               "expected numbers for both incarnation and next_bundle, and a redirect_count "
                               "and a rendition of at most 255");
   }
-  on_browser_(http_.release_connection(id), Bytes::copy_from(*response), std::move(*watch_request));
+  std::optional<Error> refusal;
+  if (options_.check_token && request.get_bearer_token().empty() &&
+      options_.check_token(watch_request->channel, watch_request->token).is_for_all_channels)
+    refusal = {.code = ErrorCode::unauthorized, .message = shared_token_in_url_message};
+  on_browser_(http_.release_connection(id), Bytes::copy_from(*response), std::move(*watch_request),
+              std::move(refusal));
   return std::nullopt;
 }
 

@@ -13,7 +13,8 @@ namespace tracksplit {
 class HttpWorker {
  public:
   /// Receives a connection that asks for per-frame delivery, and the response that it must be sent first.
-  using BrowserHandler = std::function<void(AcceptedSocket, Bytes response, WatchRequest)>;
+  using BrowserHandler =
+      std::function<void(AcceptedSocket, Bytes response, WatchRequest, std::optional<Error> refusal)>;
 
   HttpWorker(size_t index, const HlsOptions& options, StreamCatalog& catalog, BrowserHandler on_browser);
 

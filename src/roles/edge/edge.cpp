@@ -248,9 +248,11 @@ void Edge::accept_internal_viewer(std::unique_ptr<Connection> connection) {
   impl_->add_session(std::move(connection), ViewerOrigin::internal);
 }
 
-void Edge::accept_browser(std::unique_ptr<Connection> connection, WatchRequest request) {
-  if (impl_->admit_connection(*connection, ViewerProtocol::browser))
-    impl_->add_session(std::move(connection), ViewerOrigin::browser).handle_request(std::move(request));
+void Edge::accept_browser(std::unique_ptr<Connection> connection, WatchRequest request,
+                          const std::optional<Error>& refusal) {
+  if (!impl_->admit_connection(*connection, ViewerProtocol::browser)) return;
+  ViewerSession& session = impl_->add_session(std::move(connection), ViewerOrigin::browser);
+  refusal ? session.close(*refusal) : session.handle_request(std::move(request));
 }
 
 std::string Edge::get_client_address() const { return impl_->get_client_address(); }

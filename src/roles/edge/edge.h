@@ -17,7 +17,8 @@ class Edge final : public Service {
   /// Serves a viewer in this process. It needs no token, and is never redirected or coalesced.
   void accept_internal_viewer(std::unique_ptr<Connection> connection);
   /// `connection` is an open WebSocket.
-  void accept_browser(std::unique_ptr<Connection> connection, WatchRequest request);
+  void accept_browser(std::unique_ptr<Connection> connection, WatchRequest request,
+                      const std::optional<Error>& refusal);
   /// The bound address for viewers.
   std::string get_client_address() const;
   StatusDocument get_status() const override;

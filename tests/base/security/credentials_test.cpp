@@ -8,6 +8,7 @@
 
 #include "app/launcher/temporary_directory.h"
 #include "base/net/socket.h"
+#include "base/security/reloading_signer.h"
 #include "base/security/sandbox.h"
 
 namespace tracksplit {
@@ -43,6 +44,47 @@ class CredentialsTest : public testing::Test {
   fs::path root_ = directory_.get_path();
   fs::path output_ = root_ / "credentials";
 };
+
+TEST_F(CredentialsTest, TheSecretIsTheFirstLineOfAKeyFile) {
+  const std::string secret(32, 's');
+  const auto load_secret = [&](const std::string& content) {
+    std::ofstream(output_ / "token-shop.key") << content;
+    return Credentials(output_).load_token_key("token-shop").secret;
+  };
+  EXPECT_EQ(load_secret(secret + "\n# The shop's backend\n"), secret);
+  EXPECT_EQ(load_secret("\xEF\xBB\xBF\r\n" + secret + " \r\nmore\r\n"), secret);
+  EXPECT_THROW(load_secret("short\n" + secret), std::invalid_argument);
+  EXPECT_THROW(load_secret("# The key of the shop's backend, from January\n" + secret),
+               std::invalid_argument);
+  EXPECT_THROW(load_secret("-----BEGIN OPENSSH PRIVATE KEY-----\n" + secret), std::invalid_argument);
+}
+
+TEST_F(CredentialsTest, AWithdrawnKeyBecomesInvalidWhateverTheOtherFilesHold) {
+  const fs::path directory = output_ / "ingest";
+  std::ofstream(directory / "token-a.key") << std::string(32, 'a');
+  std::ofstream(directory / "token-b.key") << std::string(32, 'b');
+  std::map<std::string, std::string> tokens;
+  for (const char* id : {"token", "token-a", "token-b"})
+    tokens[id] = Credentials(directory).load_token_signer(TokenScope::publish, id).issue_token("news");
+  const ReloadingSigner signer(Credentials(directory), TokenScope::publish);
+  const auto is_valid = [&](const char* id) {
+    return !signer.get_signer()->check_token("news", tokens[id], {}).refusal;
+  };
+  const auto wait_for_refusal = [&](const char* id) {
+    for (int count = 0; count < 1000 && is_valid(id); ++count) std::this_thread::sleep_for(10ms);
+    EXPECT_FALSE(is_valid(id)) << id;
+  };
+  fs::resize_file(directory / "token-a.key", 0);
+  wait_for_refusal("token-a");
+  EXPECT_TRUE(is_valid("token-b"));
+  fs::remove(directory / "token-b.key");
+  wait_for_refusal("token-b");
+  EXPECT_TRUE(is_valid("token"));
+  fs::remove(directory / "token-a.key");
+  fs::remove(directory / "token.key");
+  wait_for_refusal("token");
+  EXPECT_EQ(signer.get_signer()->compute_signature("news", "0"), std::nullopt);
+}
 
 TEST_F(CredentialsTest, KeysOfOneRoleIssueNoTokenThatAnotherAccepts) {
   const std::map<std::string, TokenScope> scopes{
