@@ -61,7 +61,11 @@ AdminRequest parse_channel_creation(const json& body) {
       throw std::invalid_argument(fmt::format("{:?}: {}", key, error.what()));
     }
   }
-  return {.action = AdminAction::create_channel, .name = request.name, .channel = request};
+  return {.action = AdminAction::create_channel,
+          .name = request.name,
+          .channel = request,
+          .max_kbps = {.video = body.contains("video_kbps") ? request.rates.video.kbps : 0,
+                       .audio = body.contains("audio_kbps") ? request.rates.audio.kbps : 0}};
 }
 
 }  // namespace tracksplit

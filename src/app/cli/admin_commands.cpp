@@ -111,9 +111,11 @@ void add_create_command(CLI::App& parent) {
       ->delimiter(',')
       ->allow_extra_args(false);
   add_creation_option<double>(command, body, "--frame-rate", "Video frames per second; default 30");
-  add_creation_option<double>(command, body, "--video-kbps", "Default 2500");
+  add_creation_option<double>(command, body, "--video-kbps",
+                              "Reserved, by default 2500; if given, also a limit");
   add_creation_option<double>(command, body, "--audio-packet-ms", "Default 20");
-  add_creation_option<double>(command, body, "--audio-kbps", "Default 64");
+  add_creation_option<double>(command, body, "--audio-kbps",
+                              "Reserved, by default 64; if given, also a limit");
   add_creation_option<double>(command, body, "--playout-delay-ms", "Default 0");
 }
 

@@ -73,6 +73,8 @@ void run_coordinator(const CoordinatorFlags& flags) {
   NodeRunner runner(flags.node, Role::coordinator);
   ClusterPolicy policy = runner.get_config().policy;
   policy.max_stage_cores = flags.max_stage_cores;
+  if (runner.get_tls_files())
+    policy.publish_pipeline = runner.get_config().ingest.publish_policy.settings.pipeline;
   const std::optional<TlsFiles> member_tls = find_member_tls_files(runner.get_tls_files());
   // The other members would refuse this one, and the cluster would run without etcd's redundancy.
   if (member_tls && runs_member) {

@@ -100,6 +100,8 @@ void read_publish_policy(const ConfigTable& table, const std::vector<PipelineCon
   } else if (has_name) {
     table.reject_key("publish_pipeline", "no pipeline of format h264_aac has this name");
   }
+  for (const PipelineConfig& candidate : pipelines)
+    policy.default_languages[candidate.name] = candidate.languages;
   table.read("max_video_kbps", policy.max_kbps.video, 1);
   table.read("max_audio_kbps", policy.max_kbps.audio, 1);
 }

@@ -169,6 +169,18 @@ struct ParameterChange {
   bool operator==(const ParameterChange&) const = default;
 };
 
+/// How the cost of the video stage `name` grows with the picture size; PipelineStage describes the fields.
+struct VideoCostModel {
+  static constexpr size_t base_field_count = 5;
+  std::string name;
+  Duration cpu_per_megapixel{};
+  Duration decode_cpu_per_megapixel{};
+  uint32_t max_megapixels_per_second = 0;
+  uint32_t thread_count = 0;
+
+  bool operator==(const VideoCostModel&) const = default;
+};
+
 /// Only the reservation and the stage parameters change during an incarnation.
 struct ChannelConfig {
   static constexpr size_t base_field_count = 4;
@@ -185,6 +197,13 @@ struct ChannelConfig {
   bool is_created_by_operator = false;
   PerSource<uint32_t> operator_kbps;
   ParameterChange parameter_change;
+  /// One for each video stage, so that the reservation can rise after the pipeline was edited. Empty if a
+  /// release before 0.4.0 admitted the broadcast.
+  std::vector<VideoCostModel> video_cost_models;
+  /// What `channel create` has set for this broadcast or an earlier one; see get_operator_settings.
+  ChannelSettings operator_settings;
+  /// The bit rates that `channel create` gave explicitly, which limit publishers; otherwise zero.
+  PerSource<uint32_t> operator_max_kbps;
 
   bool operator==(const ChannelConfig&) const = default;
 };

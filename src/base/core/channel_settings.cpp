@@ -41,6 +41,15 @@ ChannelSettings apply_defaults(ChannelSettings settings, const ChannelSettings& 
   return settings;
 }
 
+ChannelSettings apply_operator_settings(const ChannelSettings& settings, ChannelSettings operator_settings) {
+  if (operator_settings.pipeline.empty()) operator_settings.pipeline = settings.pipeline;
+  return apply_defaults(settings, operator_settings);
+}
+
+ChannelSettings get_effective_settings(const ChannelConfig& config) {
+  return apply_defaults(get_requested_settings(config.request), config.defaults);
+}
+
 std::optional<SettingsConflict> find_conflict(const ChannelSettings& requested,
                                               const ChannelSettings& actual) {
   if (requested.pipeline != actual.pipeline)
@@ -55,9 +64,8 @@ std::optional<SettingsConflict> find_conflict(const ChannelSettings& requested,
 }
 
 std::optional<std::string> describe_conflict(const ChannelRequest& request, const ChannelConfig& config) {
-  const auto conflict =
-      find_conflict(apply_defaults(get_requested_settings(request), config.defaults),
-                    apply_defaults(get_requested_settings(config.request), config.defaults));
+  const auto conflict = find_conflict(apply_defaults(get_requested_settings(request), config.defaults),
+                                      get_effective_settings(config));
   if (!conflict) return std::nullopt;
   return fmt::format("{} cannot be applied to the live channel, which has {}; end its stream first",
                      conflict->requested, conflict->actual);

@@ -54,7 +54,7 @@ class LeaseTable {
   Instant get_batch_time() const { return batched_tracks_ == 0 ? Instant::max() : batch_time_; }
   const std::vector<Track>& get_tracks() const { return tracks_; }
   const std::deque<LeaseMove>& get_recent_moves() const { return context_.recent_moves; }
-  /// Every track has had a lease accepted, and has the capacity to run it.
+  /// Every track has had a lease accepted and has the capacity to run it, or its stage has failed.
   bool is_started() const { return std::ranges::none_of(tracks_, &Track::delays_start); }
   /// The pool in which a track that has never had a lease finds no processor.
   std::optional<Source> find_exhausted_pool() const;

@@ -67,7 +67,7 @@ Position Track::get_resume_position() const {
 }
 
 bool Track::is_new() const {
-  return state_ != TrackState::finished && !has_accepted_lease_ &&
+  return state_ != TrackState::finished && !has_accepted_lease_ && !has_stage_error_ &&
          buffers_.get_units()[source_].get_end() == Position{};
 }
 
@@ -94,6 +94,7 @@ void Track::handle_message(NodeId processor, const LeaseRefused& message, Instan
   const Lease* lease = find_lease(processor, message.lease);
   if (lease == nullptr) return;
   const bool is_holder = lease == holder_.get();
+  has_stage_error_ |= message.is_stage_error;
   if (message.is_stage_error) reject_parameters(lease->get_parameters_version(), message.reason);
   // A processor that cannot resume a lease can still take a new one.
   if (!is_holder || message.is_stage_error) excluded_.push_back(processor);

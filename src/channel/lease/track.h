@@ -120,7 +120,7 @@ class Track {
   bool has_duplicate() const { return candidate_ && candidate_->get_reservation() == Reservation::duplicate; }
   /// When a tick would start a hedge, unless a result arrives first.
   Instant get_hedge_time() const;
-  /// No processor has accepted it, and no unit has arrived.
+  /// No processor has accepted it or reported a stage error, and no unit has arrived.
   bool is_new() const;
   /// No unit has arrived, and no lease could process one yet.
   bool delays_start() const;
@@ -248,6 +248,7 @@ class Track {
   /// The last decision is in the middle of a sentence.
   bool is_sentence_open_ = false;
   bool has_accepted_lease_ = false;
+  bool has_stage_error_ = false;
   bool has_bursty_input_ = false;
   /// A new lease would cause a long gap or a fallback, so the track keeps a standby.
   bool is_slow_to_start_ = false;

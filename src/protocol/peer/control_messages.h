@@ -146,6 +146,8 @@ struct AdminRequest {
   int16_t priority = 0;
   /// Only for drain_node: the drain may interrupt every channel.
   bool is_forced = false;
+  /// Only for create_channel: the bit rates of `channel` that the operator gave explicitly; otherwise zero.
+  PerSource<uint32_t> max_kbps;
 };
 
 enum class AdminOutcome : uint8_t {

@@ -118,10 +118,18 @@ struct ChannelEntry {
   /// With `has_lost_majority`, the last entry of `last_copy`, from which viewers got the end of the output.
   Term final_term{};
   LogIndex final_index{};
+  /// `channel end` has ended the broadcast, so no publisher may continue it or inherit its settings.
+  bool is_ended_by_operator = false;
+  /// Increases with each `channel create`, which restarts the leader's publisher_timeout.
+  uint32_t hold_version = 0;
 
   /// Whether a viewer of `earlier`, an incarnation of the same name, can move here without a step back in
   /// time.
   bool is_continuation_of(ChannelId earlier) const { return timeline_start <= earlier && earlier < id; }
+  /// Whether the broadcast runs in this incarnation, or may continue in the next one.
+  bool is_broadcast_running() const {
+    return !is_stopped && !is_ended_by_operator && (state <= ChannelState::live || is_interrupted);
+  }
 
   bool operator==(const ChannelEntry&) const = default;
 };
@@ -169,7 +177,7 @@ struct ChannelReport {
   Term term{};
   /// The placement version whose `replicas` are the committed membership.
   uint32_t settled_placement_version = 0;
-  /// Every track has had a lease accepted, which completes admission.
+  /// Every track has had a lease accepted or a stage error, which completes admission.
   bool is_started = false;
   /// While starting: the pool in which no processor accepts a track.
   std::optional<Source> exhausted_pool;

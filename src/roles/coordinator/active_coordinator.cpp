@@ -23,7 +23,7 @@ constexpr Duration max_commit_gap = control_timing.heartbeat_interval * 7 / 2;
 /// A node that falls this far behind the directory reconnects, and gets a snapshot.
 constexpr size_t max_queued_size = 256 * 1024 * 1024;
 
-AdminReply make_creation_reply(ClusterState& state, const ChannelRequest& request,
+AdminReply make_creation_reply(ClusterState& state, const AdminRequest& request,
                                const ChannelLifecycle::OpenResult& result) {
   const Error* error = std::get_if<Error>(&result);
   if (error == nullptr) return adopt_channel(state, std::get<ChannelId>(result), request);
@@ -36,6 +36,8 @@ AdminReply make_creation_reply(ClusterState& state, const ChannelRequest& reques
 AdminReply set_priority(ClusterState& state, const std::string& name, int16_t priority) {
   const ChannelEntry* entry = state.get_view().find_channel_by_name(name);
   if (entry == nullptr) return {AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)};
+  if (!entry->is_broadcast_running())
+    return {AdminOutcome::conflict, fmt::format("the broadcast of channel {:?} has ended", name)};
   ChannelEntry channel = *entry;
   channel.priority = priority;
   state.put_channel(std::move(channel));
@@ -252,16 +254,11 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
     return send_reply({AdminOutcome::unavailable, "the directory is being restored"});
   switch (request.action) {
     case AdminAction::create_channel:
-      return lifecycle_->open_channel(request.channel, ChannelId::none, NodeId::none,
-                                      [=, this](const ChannelLifecycle::OpenResult& result) {
-                                        if (const Error* error = std::get_if<Error>(&result))
-                                          monitor_.record_refusal(request.name, *error);
-                                        send_reply(make_creation_reply(state_, request.channel, result));
-                                      });
+      return create_channel(request, send_reply);
     case AdminAction::stop_channel:
       return send_reply(stop_channel(state_, request.name));
     case AdminAction::end_channel:
-      return send_reply(end_channel(request.name));
+      return send_reply(lifecycle_->end_channel(request.name));
     case AdminAction::set_priority:
       return send_reply(set_priority(state_, request.name, request.priority));
     case AdminAction::allow_channel:
@@ -281,13 +278,20 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
   send_reply({AdminOutcome::invalid_request, fmt::format("unknown action={}", to_integer(request.action))});
 }
 
-AdminReply ActiveCoordinator::end_channel(const std::string& name) {
-  const ChannelEntry* channel = state_.get_view().find_channel_by_name(name);
-  if (channel == nullptr) return {AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)};
-  if (channel->state == ChannelState::starting)
-    return {AdminOutcome::conflict, "the channel is still starting"};
-  lifecycle_->stop_channel(channel->id, "an operator requested it");
-  return {AdminOutcome::ok, fmt::format("channel {:?} is stopping", name)};
+void ActiveCoordinator::create_channel(AdminRequest request,
+                                       const std::function<void(AdminReply)>& on_reply) {
+  request.channel = complete_creation(state_, request.channel);
+  if (request.channel.pipeline.empty() && request.channel.format == MediaFormat::h264_aac &&
+      state_.get_policy().publish_pipeline) {
+    return on_reply({AdminOutcome::invalid_request,
+                     "the request has no pipeline, and the cluster has no security.publish_pipeline"});
+  }
+  lifecycle_->open_channel(request.channel, ChannelId::none, NodeId::none,
+                           [=, this](const ChannelLifecycle::OpenResult& result) {
+                             if (const Error* error = std::get_if<Error>(&result))
+                               monitor_.record_refusal(request.name, *error);
+                             on_reply(make_creation_reply(state_, request, result));
+                           });
 }
 
 AdminReply ActiveCoordinator::change_node(const AdminRequest& request) {

@@ -54,7 +54,7 @@ class ActiveCoordinator {
   /// reservation.
   bool try_send_reply(LinkId link, OpenChannelReply& reply);
   void handle_admin_request(LinkId link, const AdminRequest& request);
-  AdminReply end_channel(const std::string& name);
+  void create_channel(AdminRequest request, const std::function<void(AdminReply)>& on_reply);
   AdminReply change_node(const AdminRequest& request);
   void advance_time();
   void update_suspicions();

@@ -8,6 +8,8 @@ namespace tracksplit {
 /// The part of the cluster configuration that the active coordinator applies.
 struct ClusterPolicy {
   std::vector<PipelineConfig> pipelines{make_synthetic_pipeline()};
+  /// Only with credentials: the pipeline for publish tokens that name none, or empty if they get none.
+  std::optional<std::string> publish_pipeline;
   Duration retention = 60s;
   HeadroomPolicy headroom;
   /// What both pools together may reserve, if their processors share cores.

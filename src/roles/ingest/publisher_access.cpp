@@ -25,12 +25,12 @@ std::optional<Error> PublisherAccess::authorize_request(PublishRequest& request,
                                                         const std::optional<TokenVerdict>& verdict) {
   verdict_ = verdict.value_or(TokenVerdict{.grant = {.is_unrestricted = true}});
   if (auto refusal = check_blocks(request.channel.name)) return refusal;
-  const ChannelConfig* operator_channel = find_operator_channel(request);
-  if (!verdict_.grant.is_unrestricted) return restrict_request(request.channel, operator_channel);
-  ChannelSettings settings = apply_defaults(get_requested_settings(request.channel), verdict_.grant.settings);
+  const OperatorSettings created = find_operator_settings(request);
+  if (!verdict_.grant.is_unrestricted) return restrict_request(request.channel, created);
+  const ChannelSettings settings =
+      apply_defaults(get_requested_settings(request.channel), verdict_.grant.settings);
   // Explicit values carry over to a new incarnation.
-  if (operator_channel != nullptr) settings = apply_defaults(settings, operator_channel->defaults);
-  set_requested_settings(request.channel, settings);
+  set_requested_settings(request.channel, apply_operator_settings(settings, created.settings));
   return std::nullopt;
 }
 
@@ -42,6 +42,9 @@ std::optional<Error> PublisherAccess::check_blocks(const std::string& channel_na
 
 std::optional<Error> PublisherAccess::check_settings(const ChannelRequest& request,
                                                      ChannelConfig live_config) const {
+  // The created broadcast can end between the authorization of a request and its admission.
+  if (needs_created_pipeline_ && get_operator_settings(live_config).settings.pipeline.empty())
+    return Error{.code = ErrorCode::unavailable, .message = "the broadcast of `channel create` has ended"};
   // Version 0.1.0 stored no defaults. A synthetic channel has nothing to blur, so its publisher names them.
   if (live_config.defaults.pipeline.empty() && live_config.request.format == MediaFormat::synthetic)
     live_config.defaults.pipeline = request.pipeline;
@@ -53,33 +56,39 @@ std::optional<Error> PublisherAccess::check_settings(const ChannelRequest& reque
                   : std::nullopt;
 }
 
-const ChannelConfig* PublisherAccess::find_operator_channel(const PublishRequest& request) const {
-  const ChannelEntry* entry = directory_.find_channel_by_name(request.channel.name);
-  if (entry == nullptr || !entry->config || !entry->config->is_created_by_operator) return nullptr;
-  const bool is_continued = entry->is_interrupted || request.session.resumed_incarnation != ChannelId::none ||
-                            request.lost_incarnation != ChannelId::none;
-  return entry->state <= ChannelState::live || is_continued ? &*entry->config : nullptr;
+OperatorSettings PublisherAccess::find_operator_settings(const PublishRequest& request) const {
+  // A resumption starts no incarnation, so it may have the settings of one that has ended.
+  const ChannelEntry* resumed = directory_.find_channel(request.session.resumed_incarnation);
+  if (resumed != nullptr && resumed->name == request.channel.name && resumed->config)
+    return get_operator_settings(*resumed->config);
+  return get_operator_settings(directory_.find_channel_by_name(request.channel.name), request.channel.format);
 }
 
 std::optional<Error> PublisherAccess::restrict_request(ChannelRequest& request,
-                                                       const ChannelConfig* operator_channel) {
+                                                       const OperatorSettings& created) {
   const PublishGrant& grant = verdict_.grant;
-  const ChannelSettings allowed = apply_defaults(
-      grant.settings, operator_channel != nullptr ? operator_channel->defaults : policy_.settings);
+  ChannelSettings allowed = apply_operator_settings(grant.settings, created.settings);
+  if (created.settings.pipeline.empty()) allowed = apply_defaults(allowed, policy_.settings);
   if (allowed.pipeline == policy_.settings.pipeline && request.format != MediaFormat::h264_aac)
     return make_refusal(
         "the publish token allows only H.264 and AAC; other formats need a token with a pipeline");
   if (allowed.pipeline.empty())
     return make_refusal(
         "the publish token has no pipeline, and the cluster has no security.publish_pipeline");
-  if (const auto conflict = find_conflict(apply_defaults(get_requested_settings(request), allowed), allowed))
+  ChannelSettings expected = allowed;
+  const auto languages = policy_.default_languages.find(allowed.pipeline);
+  if (allowed.languages.empty() && languages != policy_.default_languages.end())
+    expected.languages = languages->second;
+  if (const auto conflict =
+          find_conflict(apply_defaults(get_requested_settings(request), expected), expected))
     return refuse_value(conflict->requested, conflict->actual);
   set_requested_settings(request, allowed);
+  needs_created_pipeline_ = grant.settings.pipeline.empty() && allowed.pipeline != policy_.settings.pipeline;
 
   for (const Source source : all_sources) {
-    const uint32_t channel_kbps = operator_channel != nullptr ? operator_channel->operator_kbps[source] : 0;
-    max_kbps_[source] = grant.max_kbps[source] != 0 ? grant.max_kbps[source]
-                                                    : std::max(policy_.max_kbps[source], channel_kbps);
+    const uint32_t limit = grant.max_kbps[source] != 0 ? grant.max_kbps[source] : created.max_kbps[source];
+    max_kbps_[source] =
+        limit != 0 ? limit : std::max(policy_.max_kbps[source], created.reserved_kbps[source]);
   }
   min_unit_interval_ = min_unit_interval;
   return check_rates(request.rates);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "adapters/directory/directory.h"
+#include "adapters/directory/operator_settings.h"
 #include "base/core/token_verdict.h"
 
 namespace tracksplit {
@@ -10,6 +11,8 @@ struct PublishPolicy {
   /// Of a pipeline for H.264 and AAC; empty if the cluster has none for such tokens.
   ChannelSettings settings;
   PerSource<uint32_t> max_kbps{.video = 8000, .audio = 512};
+  /// The languages of each pipeline, by its name.
+  std::map<std::string, std::vector<std::string>> default_languages;
 };
 
 /// What one publisher connection may do. docs/operating/security.md has the rules.
@@ -30,12 +33,14 @@ class PublisherAccess {
   const PerSource<uint32_t>& get_max_kbps() const { return max_kbps_; }
 
  private:
-  const ChannelConfig* find_operator_channel(const PublishRequest& request) const;
-  std::optional<Error> restrict_request(ChannelRequest& request, const ChannelConfig* operator_channel);
+  OperatorSettings find_operator_settings(const PublishRequest& request) const;
+  std::optional<Error> restrict_request(ChannelRequest& request, const OperatorSettings& created);
 
   const Directory& directory_;
   const PublishPolicy& policy_;
   TokenVerdict verdict_;
+  /// Only `channel create` allows the token the pipeline of its request.
+  bool needs_created_pipeline_ = false;
   PerSource<uint32_t> max_kbps_{UINT32_MAX, UINT32_MAX};
   Duration min_unit_interval_{};
 };

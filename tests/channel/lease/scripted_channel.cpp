@@ -36,6 +36,9 @@ std::string ScriptedChannel::run_command(const std::string& command) {
     log_->config.parameter_change.tracks.clear();
   } else if (name == "elect") {
     elect_leader();
+  } else if (name == "report") {
+    add_line(fmt::format("is_started={} has_exhausted_pool={}", table_->is_started(),
+                         table_->find_exhausted_pool().has_value()));
   } else {
     change_processor(name, static_cast<NodeId>(values[0]), values[1] * 1ms);
   }
@@ -88,6 +91,8 @@ void ScriptedChannel::change_processor(const std::string& action, NodeId node, D
     processor.view->load->is_draining = true;
   } else if (action == "avoid") {
     processor.view->entry.is_avoided = true;
+  } else if (action == "break") {
+    processor.has_broken_stage = true;
   } else if (action == "fail") {
     table_->handle_message(node, LeaseRefused{processor.last_lease, true, "crash"}, now_);
   } else {
@@ -171,6 +176,10 @@ void ScriptedChannel::handle_message(Processor& processor, const Message& messag
     add_line(fmt::format("offer {} as {}{}", subject, get_reservation_name(message.reservation),
                          version == 0 ? "" : fmt::format(" with parameters {}", version)));
     processor.last_lease = lease;
+    if (processor.has_broken_stage) {
+      processor.answers.emplace(now_ + tick_interval, LeaseRefused{lease, true, "the server has exited"});
+      return;
+    }
     stages_[lease.epoch].ready_time = now_ + startup_time_;
     processor.answers.emplace(now_, LeaseAccepted{lease, false, startup_time_, version});
     processor.answers.emplace(now_ + startup_time_, LeaseAccepted{lease, true, startup_time_, version});

@@ -15,7 +15,9 @@ namespace tracksplit {
 ///   suspect NODE, silence NODE, wake NODE           a node answers nothing until it wakes
 ///   avoid NODE
 ///   disconnect NODE, drain NODE, fail NODE          `fail` reports a stage error for the node's latest lease
+///   break NODE                                      the node answers each later offer with a stage error
 ///   viewers COUNT
+///   report                                          prints what the leader reports about the channel's start
 ///   change VERSION, confirm, withdraw               the coordinator's steps of a ParameterChange
 ///   elect                                           replaces the leader
 class ScriptedChannel {
@@ -23,12 +25,13 @@ class ScriptedChannel {
   std::string run_command(const std::string& command);
 
  private:
-  using Answer = std::variant<WorkResult, LeaseAccepted, LeaseWarm>;
+  using Answer = std::variant<WorkResult, LeaseAccepted, LeaseRefused, LeaseWarm>;
   struct Processor {
     ProcessorHandle view;
     Duration latency{};
     LeaseKey last_lease;
     std::multimap<Instant, Answer> answers;
+    bool has_broken_stage = false;
   };
   struct Stage {
     Instant ready_time;

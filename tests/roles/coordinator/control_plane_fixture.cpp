@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "adapters/links/status_query.h"
+#include "app/admin/cluster_client.h"
 #include "roles/coordinator/cluster_state.h"
 
 namespace tracksplit {
@@ -46,6 +47,23 @@ void ControlPlaneTest::kill_coordinator(TestCoordinator& node) {
   node.host.crash();
   node.coordinator.reset();
   node.store.reset();
+}
+
+void ControlPlaneTest::restart_coordinators() {
+  for (TestCoordinator& node : coordinators_) kill_coordinator(node);
+  for (TestCoordinator& node : coordinators_) start_coordinator(node);
+  simulation_.run_for(5s);
+  wait_for_nodes();
+}
+
+AdminOutcome ControlPlaneTest::execute_request(const AdminRequest& request) {
+  if (operator_host_ == nullptr) operator_host_ = &simulation_.add_host("admin-client");
+  ClusterClient client(*operator_host_, coordinator_addresses_);
+  std::optional<AdminOutcome> outcome;
+  client.execute_request(request, [&](const AdminResult& result) { outcome = result.outcome; });
+  EXPECT_TRUE(simulation_.run_until([&] { return outcome.has_value(); }, 60s));
+  simulation_.run_for(10ms);
+  return outcome.value();
 }
 
 TestCoordinator& ControlPlaneTest::get_leader() {

@@ -49,7 +49,10 @@ class ControlPlaneTest : public testing::Test {
   void start_cluster(int merger_count, bool has_processors = true);
   void start_coordinator(TestCoordinator& node);
   static void kill_coordinator(TestCoordinator& node);
+  /// Applies a change of `policy_`.
+  void restart_coordinators();
   TestCoordinator& get_leader();
+  AdminOutcome execute_request(const AdminRequest& request);
 
   /// Fills in the id, name and address of `entry`, and starts the node.
   TestNode& add_node(NodeEntry entry);
@@ -97,6 +100,7 @@ class ControlPlaneTest : public testing::Test {
 
   std::map<ChannelId, std::pair<Term, NodeId>> leaders_;
   int opened_count_ = 0;
+  SimulatedRuntime* operator_host_ = nullptr;
 };
 
 }  // namespace tracksplit

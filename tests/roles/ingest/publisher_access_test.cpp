@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "app/config/config.h"
+#include "base/core/channel_settings.h"
 #include "roles/coordinator/pipelines/request_expansion.h"
 #include "roles/ingest/fake_cluster.h"
 
@@ -97,6 +98,67 @@ TEST_F(PublisherAccessTest, OrdinaryTokenGetsTheSettingsOfAnOperatorsChannel) {
   ASSERT_EQ(authorize_request(), "");
   EXPECT_EQ(request.channel.to_client_format().pipeline, "studio@640x360");
   EXPECT_EQ(request.channel.playout_delay, 7s);
+}
+
+class CreatedChannelTest : public PublisherAccessTest {
+ protected:
+  void SetUp() override {
+    reset_request();
+    const ChannelSettings settings{"studio", {"it"}, 7s};
+    entry = {.id = ChannelId{1}, .name = "news", .state = ChannelState::live, .config = expand_channel()};
+    entry.config->defaults = entry.config->operator_settings = settings;
+    entry.config->is_created_by_operator = true;
+    entry.config->tracks[video_track].stage.privacy = false;
+  }
+
+  ChannelSettings get_authorized_settings(ChannelId lost_incarnation = ChannelId::none) {
+    reset_request();
+    request.lost_incarnation = lost_incarnation;
+    EXPECT_EQ(authorize_request(), "");
+    return get_requested_settings(request.channel);
+  }
+
+  ChannelEntry& entry = state.channels[ChannelId{1}];
+};
+
+TEST_F(CreatedChannelTest, LostIncarnationRevivesNoEndedSettings) {
+  entry.state = ChannelState::ended;
+  entry.is_interrupted = true;
+  EXPECT_EQ(get_authorized_settings(entry.id).pipeline, "studio");
+  for (const bool is_stopped : {false, true}) {
+    entry.is_stopped = entry.is_interrupted = is_stopped;
+    entry.is_ended_by_operator = !is_stopped;
+    for (const ChannelId lost : {ChannelId::none, entry.id, ChannelId{99}})
+      EXPECT_EQ(get_authorized_settings(lost), config.ingest.publish_policy.settings);
+  }
+}
+
+TEST_F(CreatedChannelTest, PublishersEndKeepsAllSettingsButAPipelineWithoutPrivacy) {
+  entry.state = ChannelState::ended;
+  for (const ChannelId lost : {ChannelId::none, entry.id})
+    EXPECT_EQ(get_authorized_settings(lost), (ChannelSettings{"media", {"it"}, 7s}));
+  entry.config->tracks[video_track].stage.privacy = true;
+  EXPECT_EQ(get_authorized_settings(), (ChannelSettings{"studio", {"it"}, 7s}));
+}
+
+TEST_F(CreatedChannelTest, RequestThatIsAdmittedAfterTheEndIsRefused) {
+  ASSERT_EQ(authorize_request(), "");
+  EXPECT_THAT(check_settings(expand_channel()), HasSubstr("has ended"));
+}
+
+TEST_F(CreatedChannelTest, ExplicitBitRateLimitsThePublisher) {
+  entry.config->operator_kbps = entry.config->operator_max_kbps = {.video = 1000};
+  request.channel.rates.video.kbps = 1001;
+  EXPECT_THAT(authorize_request(), HasSubstr("max_video_kbps=1000"));
+  EXPECT_EQ(authorize_request({{.grant = {.max_kbps = {.video = 2000}}}}), "");
+}
+
+TEST_F(PublisherAccessTest, RequestMayNameTheDefaultLanguagesOfAGrantedPipeline) {
+  const TokenVerdict verdict{.grant = {.settings = {"studio"}}};
+  request.channel.languages = {"ja", "es", "fr", "de"};
+  EXPECT_EQ(authorize_request(verdict), "");
+  request.channel.languages = {"es"};
+  EXPECT_THAT(authorize_request(verdict), HasSubstr("the operator has set languages=es,fr,de,ja"));
 }
 
 TEST_F(PublisherAccessTest, ReconnectWithOtherSettingsIsRefused) {

@@ -2,12 +2,58 @@
 
 #include <fmt/format.h>
 
+#include "base/core/channel_settings.h"
 #include "base/core/reservation.h"
 #include "roles/coordinator/admission/admission.h"
 #include "roles/coordinator/admission/lanes.h"
+#include "roles/coordinator/admission/video_cost.h"
 #include "roles/coordinator/pipelines/request_expansion.h"
 
 namespace tracksplit {
+namespace {
+
+VideoCostModel find_cost_model(const ChannelConfig& config, const TrackConfig& track,
+                               const std::vector<PipelineConfig>& pipelines) {
+  const std::string name = track.get_name_without_lane();
+  // A synthetic stage in lanes leaves its name to a renderer, whose cost is constant.
+  if (!track.lane && get_lane_counts(config).contains(name)) return {};
+  const auto model = std::ranges::find(config.video_cost_models, name, &VideoCostModel::name);
+  if (model != config.video_cost_models.end()) return *model;
+  // An earlier release admitted the broadcast, so the configured stage is the best estimate.
+  const std::string pipeline_name = get_effective_settings(config).pipeline;
+  for (const PipelineConfig& pipeline : pipelines) {
+    if (pipeline_name.empty() ? pipeline.format != config.request.format : pipeline.name != pipeline_name)
+      continue;
+    const PipelineStage* stage = find_stage(pipeline, name);
+    if (stage != nullptr && stage->config.kind == track.stage.kind) return get_cost_model(*stage);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::optional<ChannelConfig> change_reservation(ChannelConfig config, const ChannelRequest& request,
+                                                const std::vector<PipelineConfig>& pipelines) {
+  const PictureSize previous_size = config.request.get_picture_size();
+  const bool has_same_size = previous_size == request.get_picture_size();
+  const PerSource<SourceRate> previous_rates = std::exchange(config.request.rates, request.rates);
+  config.request.picture_size = request.picture_size;
+  validate_reservation(config.request);
+  for (TrackConfig& track : config.tracks) {
+    const SourceRate& rate = request.rates[track.source];
+    const bool is_video = track.source == Source::video;
+    if (rate.unit_interval == previous_rates[track.source].unit_interval && (has_same_size || !is_video))
+      continue;
+    if (is_video) {
+      const VideoCostModel model = find_cost_model(config, track, pipelines);
+      track.stage = scale_to_picture(track.stage, model, config.request, previous_size);
+      if (track.lane && compute_min_lane_count(track.stage, model, rate) > track.lane->count)
+        return std::nullopt;
+    }
+    track.cost_microcores = compute_cost_microcores(track.stage, rate, track.get_lane().count);
+  }
+  return config;
+}
 
 std::optional<Error> raise_reservation(ClusterState& state, ChannelId id, const ChannelRequest& request) {
   const ChannelEntry* entry = state.get_view().find_channel(id);
@@ -17,19 +63,16 @@ std::optional<Error> raise_reservation(ClusterState& state, ChannelId id, const 
   const ChannelRequest combined = combine_reservations(reserved.request, request);
   if (combined == reserved.request || request.format != combined.format) return std::nullopt;
 
-  ChannelConfig raised = reserved;
+  std::optional<ChannelConfig> raised;
   try {
-    const LaneCounts lane_counts = get_lane_counts(reserved);
-    const ChannelConfig needed = split_into_lanes(
-        expand_request(combined, state.get_policy().pipelines, reserved.retention), lane_counts);
-    if (get_lane_counts(needed) != lane_counts)
-      return make_capacity_refusal("video lanes", "a live channel cannot get more lanes; restart it");
-    adopt_reservation(raised, needed);
+    raised = change_reservation(reserved, combined, state.get_policy().pipelines);
   } catch (const std::invalid_argument& error) {
     return Error{.code = ErrorCode::invalid_request, .message = error.what()};
   }
-  if (auto refusal = check_processor_capacity(state, raised, reserved.tracks)) return refusal;
-  const ReplicaDemand demand = compute_replica_demand(raised);
+  if (!raised)
+    return make_capacity_refusal("video lanes", "a live channel cannot get more lanes; restart it");
+  if (auto refusal = check_processor_capacity(state, *raised, reserved.tracks)) return refusal;
+  const ReplicaDemand demand = compute_replica_demand(*raised);
   for (const NodeId merger : entry->replicas) {
     const NodeEntry* node = state.get_view().find_node(merger);
     if (node == nullptr) continue;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "adapters/directory/directory.h"
+#include "adapters/directory/operator_settings.h"
 #include "base/core/channel_settings.h"
 #include "base/core/token_id.h"
 
@@ -85,26 +86,33 @@ AdminReply remove_block(ClusterState& state, const AccessBlock& block) {
   return announce_block(state, block, "is allowed again");
 }
 
-AdminReply adopt_channel(ClusterState& state, ChannelId id, const ChannelRequest& request) {
+ChannelRequest complete_creation(const ClusterState& state, ChannelRequest request) {
+  const ChannelEntry* latest = state.get_view().find_channel_by_name(request.name);
+  if (latest != nullptr && latest->is_broadcast_running()) {
+    set_requested_settings(request,
+                           apply_operator_settings(get_requested_settings(request),
+                                                   get_operator_settings(latest, request.format).settings));
+  }
+  if (request.pipeline.empty() && request.format == MediaFormat::h264_aac)
+    request.pipeline = state.get_policy().publish_pipeline.value_or("");
+  return request;
+}
+
+AdminReply adopt_channel(ClusterState& state, ChannelId id, const AdminRequest& creation) {
+  const ChannelRequest& request = creation.channel;
   if (ChannelEntry channel = *state.get_view().find_channel(id); channel.config) {
     ChannelConfig& config = *channel.config;
     if (auto conflict = describe_conflict(request, config))
       return {AdminOutcome::conflict, std::move(*conflict)};
     config.defaults = apply_defaults(get_requested_settings(request), config.defaults);
+    config.operator_settings = {config.defaults.pipeline, request.languages, config.defaults.playout_delay};
     config.is_created_by_operator = true;
     config.operator_kbps = {request.rates.video.kbps, request.rates.audio.kbps};
+    config.operator_max_kbps = creation.max_kbps;
+    ++channel.hold_version;
     state.put_channel(std::move(channel));
   }
   return {AdminOutcome::ok, fmt::format("the channel is live: incarnation={}", to_integer(id))};
-}
-
-void inherit_operator_settings(ChannelConfig& config, const ChannelEntry& previous) {
-  if (!previous.config || !previous.config->is_created_by_operator ||
-      describe_conflict(config.request, *previous.config))
-    return;
-  config.defaults = previous.config->defaults;
-  config.is_created_by_operator = true;
-  config.operator_kbps = previous.config->operator_kbps;
 }
 
 }  // namespace tracksplit

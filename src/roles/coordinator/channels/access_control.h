@@ -12,9 +12,10 @@ AdminReply stop_channel(ClusterState& state, const std::string& name);
 AdminReply revoke_credential(ClusterState& state, const std::string& id);
 AdminReply check_credential(const ClusterState& state, const TokenVerdict& verdict);
 AdminReply remove_block(ClusterState& state, const AccessBlock& block);
-/// Makes the settings of an operator's `request` binding for the publishers of the channel that it opened.
-AdminReply adopt_channel(ClusterState& state, ChannelId id, const ChannelRequest& request);
-/// Keeps them binding in the incarnation that continues `previous` with `config`.
-void inherit_operator_settings(ChannelConfig& config, const ChannelEntry& previous);
+/// Returns the channel of a `channel create`. Without a pipeline, it gets the one that its publishers would.
+ChannelRequest complete_creation(const ClusterState& state, ChannelRequest request);
+/// Makes the settings of an operator's `creation` binding for the publishers of the channel that it opened,
+/// and holds the channel for another publisher_timeout.
+AdminReply adopt_channel(ClusterState& state, ChannelId id, const AdminRequest& creation);
 
 }  // namespace tracksplit

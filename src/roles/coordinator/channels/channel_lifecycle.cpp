@@ -3,15 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "adapters/directory/control_link.h"
-#include "base/core/reservation.h"
+#include "adapters/directory/operator_settings.h"
 #include "base/core/timing.h"
 #include "roles/coordinator/admission/admission.h"
-#include "roles/coordinator/admission/lanes.h"
 #include "roles/coordinator/admission/reservation_change.h"
-#include "roles/coordinator/channels/access_control.h"
+#include "roles/coordinator/channels/broadcast_config.h"
 #include "roles/coordinator/channels/parameter_changes.h"
 #include "roles/coordinator/channels/quorum_loss.h"
-#include "roles/coordinator/pipelines/request_expansion.h"
 #include "roles/coordinator/placement/placement.h"
 
 namespace tracksplit {
@@ -24,6 +22,10 @@ constexpr size_t max_handler_count = 64;
 constexpr size_t max_channel_count = 100'000;
 constexpr Duration start_timeout = default_timing.get_operation_timeout();
 constexpr int max_attempt_count = 2;
+
+Error make_operator_end_error() {
+  return {.code = ErrorCode::channel_ended, .message = "an operator has ended this broadcast"};
+}
 
 }  // namespace
 
@@ -40,6 +42,10 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
                                     OpenHandler on_open) {
   if (state_.get_view().get_blocks().contains({BlockKind::channel, request.name}))
     return on_open(Error{.code = ErrorCode::unauthorized, .message = stopped_channel_message});
+  const ChannelEntry* latest = state_.get_view().find_channel_by_name(request.name);
+  if (latest != nullptr && latest->is_ended_by_operator &&
+      (latest->id == lost_incarnation || latest->is_continuation_of(lost_incarnation)))
+    return on_open(make_operator_end_error());
   if (const auto start = starts_.find(request.name); start != starts_.end()) {
     if (start->second.handlers.size() >= max_handler_count) {
       return on_open(make_unavailable_error(
@@ -49,7 +55,6 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
     if (ingest != NodeId::none) start->second.ingest = ingest;
     return start->second.handlers.push_back(std::move(on_open));
   }
-  const ChannelEntry* latest = state_.get_view().find_channel_by_name(request.name);
   const bool is_live = latest != nullptr && latest->state == ChannelState::live;
   if (is_live && latest->id != lost_incarnation) {
     const ChannelId id = latest->id;
@@ -67,18 +72,9 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
       .ingest = ingest,
       .request_time = state_.now()};
   try {
-    const bool keeps_reservation = start.is_continuation && latest != nullptr && latest->config;
-    start.config =
-        expand_request(keeps_reservation ? combine_reservations(request, latest->config->request) : request,
-                       state_.get_policy().pipelines, state_.get_policy().retention);
-    if (keeps_reservation) {
-      start.config = split_into_lanes(start.config, get_lane_counts(*latest->config));
-      inherit_parameters(start.config, *latest->config);
-    } else {
-      start.unsplit_config = start.config;
-      start.config = choose_lanes(start.config, compute_pool_capacity(state_, Source::video), {});
-    }
-    if (start.is_continuation && latest != nullptr) inherit_operator_settings(start.config, *latest);
+    auto [config, unsplit_config] = make_incarnation_config(state_, request, ingest == NodeId::none);
+    start.config = std::move(config);
+    start.unsplit_config = std::move(unsplit_config);
   } catch (const std::invalid_argument& error) {
     return on_open(Error{.code = ErrorCode::invalid_request, .message = error.what()});
   }
@@ -147,11 +143,32 @@ void ChannelLifecycle::cancel_successor(const ChannelEntry& channel) {
           std::ranges::count_if(channel.retiring, is_failing) >
       1)
     return;
-  constexpr const char* reason = "the previous incarnation has a quorum again";
-  const ChannelEntry& latest = *state_.get_view().find_channel_by_name(channel.name);
-  if (latest.state == ChannelState::starting) withdraw_start(latest.id, reason);
-  std::erase(queued_names_, channel.name);
-  finish_start(channel.name, make_unavailable_error(reason));
+  cancel_start(channel.name, make_unavailable_error("the previous incarnation has a quorum again"));
+}
+
+void ChannelLifecycle::cancel_start(const std::string& name, const Error& error) {
+  const ChannelEntry& latest = *state_.get_view().find_channel_by_name(name);
+  if (latest.state == ChannelState::starting) withdraw_start(latest.id, error.message);
+  std::erase(queued_names_, name);
+  finish_start(name, error);
+}
+
+AdminReply ChannelLifecycle::end_channel(const std::string& name) {
+  const DirectoryView& view = state_.get_view();
+  const ChannelEntry* latest = view.find_channel_by_name(name);
+  if (latest == nullptr) return {AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)};
+  // A pending successor would continue the broadcast.
+  if (latest->state == ChannelState::starting ? latest->follows_interruption : latest->is_broadcast_running())
+    cancel_start(name, make_operator_end_error());
+  if (starts_.contains(name)) return {AdminOutcome::conflict, "the channel is still starting"};
+  if (latest = view.find_channel_by_name(name); latest != nullptr) {
+    ChannelEntry channel = *latest;
+    channel.is_ended_by_operator = true;
+    channel.is_interrupted = false;
+    state_.put_channel(channel);
+    stop_channel(channel.id, "an operator requested it");
+  }
+  return {AdminOutcome::ok, fmt::format("channel {:?} is stopping", name)};
 }
 
 void ChannelLifecycle::end_broadcast(const ChannelEntry& channel) {
@@ -207,9 +224,13 @@ void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
       }
     } else if (channel.state == ChannelState::ended) {
       const Duration retention = channel.config ? channel.config->retention : state_.get_policy().retention;
-      // The entry of an interrupted broadcast keeps its timeline and its viewers until the publisher returns.
+      // The entry keeps the timeline and the viewers of an interrupted broadcast, and the operator's
+      // settings, until the publisher returns.
       const bool awaits_publisher =
-          channel.is_interrupted && state_.get_view().find_channel_by_name(channel.name) == &channel;
+          state_.get_view().find_channel_by_name(channel.name) == &channel &&
+          (channel.is_interrupted ||
+           (channel.config &&
+            get_operator_settings(&channel, channel.config->request.format) != OperatorSettings{}));
       if (age >= retention && (!awaits_publisher || age >= publisher_timeout)) expired.push_back(id);
     }
     if (channel.last_copy != NodeId::none || is_lost(channel.replicas.front()))
@@ -272,24 +293,22 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
                               .tracks;
   }
   const ChannelEntry* predecessor = find_predecessor(start);
-  // The predecessor can confirm a change of parameters while this start is queued.
-  if (start.is_continuation && predecessor != nullptr && predecessor->config)
+  const bool follows_interruption = predecessor != nullptr && predecessor->is_broadcast_running();
+  std::vector<TrackConfig> released_tracks;
+  if (follows_interruption && predecessor->config) {
+    // The predecessor can confirm a change of parameters while this start is queued.
     inherit_parameters(start.config, *predecessor->config);
-  // A channel that continues on a new incarnation keeps its processor reservation.
-  const bool has_reservation = predecessor != nullptr && predecessor->state == ChannelState::live &&
-                               predecessor->config && predecessor->config->tracks == start.config.tracks;
-  if (!has_reservation) {
-    if (auto refusal = check_processor_capacity(state_, start.config)) return refusal;
+    // The successor takes over the processor reservation.
+    if (predecessor->state == ChannelState::live) released_tracks = predecessor->config->tracks;
   }
-  const bool follows_interruption =
-      predecessor != nullptr && (predecessor->state == ChannelState::live || predecessor->is_interrupted);
+  if (auto refusal = check_processor_capacity(state_, start.config, released_tracks)) return refusal;
   auto placement = choose_replicas(state_, compute_replica_demand(start.config), start.ingest,
                                    follows_interruption ? predecessor : nullptr);
   if (const Error* refusal = std::get_if<Error>(&placement)) return *refusal;
   const ChannelEntry* latest = state_.get_view().find_channel_by_name(start.config.request.name);
   const ChannelId id = state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
   ChannelEntry channel = *state_.get_view().find_channel(id);
-  if (latest != nullptr) channel.priority = latest->priority;
+  if (follows_interruption) channel.priority = predecessor->priority;
   for (const auto& [node_id, node] : state_.get_view().get_nodes()) {
     if (node_id == start.ingest || is_processor(node.role)) state_.count_start(node_id);
   }

@@ -25,9 +25,9 @@ class ChannelLifecycle {
   void handle_orphan_report(NodeId merger, const ChannelReport& report) {
     last_copies_.handle_report(merger, report);
   }
-  /// Makes the leader of a live channel end it.
-  void stop_channel(ChannelId id, std::string_view reason);
-  /// Like stop_channel, but the publisher gets `reason` with capacity_exhausted.
+  /// Ends the broadcast for an operator, also while it waits for its next incarnation.
+  AdminReply end_channel(const std::string& name);
+  /// Ends a live channel, whose publisher gets `reason` with capacity_exhausted.
   void shed_channel(ChannelId id, const std::string& reason);
   /// `id` must have ended.
   void remove_expired_channel(ChannelId id);
@@ -38,8 +38,7 @@ class ChannelLifecycle {
  private:
   struct Start {
     ChannelConfig config;
-    /// Set unless the lanes are inherited. They are chosen again at admission, for the space that is free
-    /// then.
+    /// See IncarnationConfig.
     std::optional<ChannelConfig> unsplit_config;
     ChannelId lost_incarnation = ChannelId::none;
     /// The broadcast comes from an earlier incarnation, even if that is no longer live.
@@ -50,12 +49,16 @@ class ChannelLifecycle {
     std::vector<OpenHandler> handlers;
   };
 
+  /// Makes the leader of a live channel end it.
+  void stop_channel(ChannelId id, std::string_view reason);
   void admit_queued_starts();
   std::optional<Error> admit_start(Start& start);
   /// Returns the latest incarnation of the name, if `start` continues its timeline.
   const ChannelEntry* find_predecessor(const Start& start) const;
   void interrupt_predecessors(const ChannelEntry& successor);
   void cancel_successor(const ChannelEntry& channel);
+  /// Refuses the queued or starting incarnation of `name`, if there is one. The name must have an entry.
+  void cancel_start(const std::string& name, const Error& error);
   /// The stream of `channel` has ended regularly, so a successor need not wait for its publisher.
   void end_broadcast(const ChannelEntry& channel);
   void extend_timeline(ChannelEntry channel, const ChannelReport& report);

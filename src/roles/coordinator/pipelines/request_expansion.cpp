@@ -3,6 +3,7 @@
 #include <map>
 #include "adapters/stage/media_stage_configs.h"
 #include "roles/coordinator/admission/lanes.h"
+#include "roles/coordinator/admission/video_cost.h"
 #include "roles/coordinator/pipelines/pipeline_validation.h"
 
 #include "base/core/output_delay.h"
@@ -53,45 +54,25 @@ const PipelineConfig& select_pipeline(const std::string& name, MediaFormat forma
   return *found;
 }
 
-/// Returns the stage with its costs for pictures of `size`. Refuses video that it cannot process in real
-/// time.
-StageConfig scale_to_picture(const PipelineStage& stage, PictureSize size, const SourceRate& rate) {
-  const double megapixels = static_cast<double>(size.get_pixel_count()) / 1e6;
-  const double frame_rate = rate.is_present() ? 1.0s / rate.unit_interval : 0;
-  require_condition(
-      stage.max_megapixels_per_second == 0 || megapixels * frame_rate <= stage.max_megapixels_per_second,
-      "picture_size={} at frame_rate={:.0f} is {:.0f} megapixels per second, above "
-      "max_megapixels_per_second={} of stage \"{}\": lower the resolution or the frame rate",
-      size.format(), frame_rate, megapixels * frame_rate, stage.max_megapixels_per_second, stage.name);
-  StageConfig config = stage.config;
-  config.cpu_per_unit += duration_cast<Duration>(stage.cpu_per_megapixel * megapixels);
-  config.decode_cpu_per_unit += duration_cast<Duration>(stage.decode_cpu_per_megapixel * megapixels);
-  return config;
-}
-
 /// Sets the track at video_track, and appends one lane for each analyser.
-void add_video_tracks(ChannelConfig& config, const PipelineConfig& pipeline, PictureSize size) {
+void add_video_tracks(ChannelConfig& config, const PipelineConfig& pipeline) {
   const SourceRate& rate = config.request.rates.video;
   std::optional<TrackIndex> analyser;
   size_t lane_count = 0;
   for (const PipelineStage& stage : pipeline.stages) {
     if (stage.source != Source::video) continue;
-    TrackConfig track{.name = stage.name, .stage = scale_to_picture(stage, size, rate), .analyser = analyser};
+    const VideoCostModel& model = config.video_cost_models.emplace_back(get_cost_model(stage));
+    TrackConfig track{.name = stage.name,
+                      .stage = scale_to_picture(stage.config, model, config.request),
+                      .analyser = analyser};
     track.cost_microcores = compute_cost_microcores(track.stage, rate);
     if (analyser) track.stage.privacy |= config.tracks[*analyser].stage.privacy;
     if (!is_analyser(pipeline, stage)) {
       config.tracks[video_track] = std::move(track);
       continue;
     }
-    // A new lane starts with a backlog from its program's start-up and its replay, and only its own threads
-    // can reduce that. At this load, each second of backlog takes three seconds to clear.
-    constexpr uint64_t max_microcores_per_thread = 750'000;
-    const uint64_t max_cost = stage.thread_count * max_microcores_per_thread;
-    uint8_t& min_count = track.stage.min_lane_count;
-    while (max_cost != 0 && min_count <= max_lane_count &&
-           compute_cost_microcores(track.stage, rate, min_count) > max_cost)
-      ++min_count;
-    lane_count += min_count;
+    track.stage.min_lane_count = compute_min_lane_count(track.stage, model, rate);
+    lane_count += track.stage.min_lane_count;
     require_condition(
         lane_count <= max_lane_count,
         "stage \"{}\" with cpu_us={} thread_count={} at frame_interval_us={} exceeds the channel's "
@@ -134,12 +115,16 @@ void validate_channel_name(std::string_view name) {
   validate_name("channel name", name, max_channel_name_size, "-_.");
 }
 
-ChannelConfig expand_request(const ChannelRequest& request, const std::vector<PipelineConfig>& pipelines,
-                             Duration retention) {
-  validate_channel_name(request.name);
+void validate_reservation(const ChannelRequest& request) {
   validate_rates(request);
   require_condition(request.get_picture_size().get_pixel_count() > 0, "picture_size={} is empty",
                     request.get_picture_size().format());
+}
+
+ChannelConfig expand_request(const ChannelRequest& request, const std::vector<PipelineConfig>& pipelines,
+                             Duration retention) {
+  validate_channel_name(request.name);
+  validate_reservation(request);
   const PipelineConfig& pipeline = select_pipeline(request.pipeline, request.format, pipelines);
   std::vector<std::string> languages = request.languages.empty() ? pipeline.languages : request.languages;
   validate_languages(languages);
@@ -190,7 +175,7 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
     if (!pipeline.caption_output.empty()) output.caption_track = get_track(pipeline.caption_output, index);
     if (subtitle_tracks.contains(index)) output.caption_track = subtitle_tracks[index];
   }
-  add_video_tracks(config, pipeline, request.get_picture_size());
+  add_video_tracks(config, pipeline);
   // Viewers read a bundle only after their output's delay.
   config.retention = retention + compute_max_viewer_delay(config);
   return config;

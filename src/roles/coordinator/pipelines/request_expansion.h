@@ -6,6 +6,8 @@ namespace tracksplit {
 
 /// Throws std::invalid_argument.
 void validate_channel_name(std::string_view name);
+/// Throws std::invalid_argument if a rate, the playout delay or the picture size is out of range.
+void validate_reservation(const ChannelRequest& request);
 
 /// Builds the tracks and outputs of a channel from valid `pipelines`, with one lane for each analyser. Throws
 /// std::invalid_argument that names the field of `request` that is invalid or exceeds its limit.

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "roles/coordinator/control_plane_fixture.h"
+#include "roles/coordinator/pipelines/request_expansion.h"
 
 namespace tracksplit {
 namespace {
@@ -50,6 +51,17 @@ TEST_F(ReservationChangeTest, LargerPictureIsReservedOnlyIfItFits) {
   request.pipeline = "@1920x1080";
   EXPECT_EQ(std::get<ChannelId>(raise_reservation()), channel);
   EXPECT_EQ(get_entry(channel).config.value().request.picture_size, (PictureSize{1920, 1080}));
+}
+
+TEST_F(ReservationChangeTest, RaiseUsesTheCostsWithWhichTheBroadcastStarted) {
+  request.pipeline = "@1920x1080";
+  const ChannelConfig expected =
+      expand_request({.name = "news", .rates = request.rates, .picture_size = PictureSize{1920, 1080}},
+                     policy_.pipelines, 60s);
+  policy_.pipelines.front().stages.front().cpu_per_megapixel = 1s;
+  restart_coordinators();
+  EXPECT_EQ(std::get<ChannelId>(raise_reservation()), channel);
+  EXPECT_EQ(get_entry(channel).config.value().tracks, expected.tracks);
 }
 
 TEST_F(ReservationChangeTest, HigherBitRateNeedsCapacityOnEveryMerger) {

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "app/admin/cluster_client.h"
 #include "roles/coordinator/control_plane_fixture.h"
 
 namespace tracksplit {
@@ -11,15 +10,6 @@ namespace {
 class AccessControlTest : public ControlPlaneTest {
  protected:
   void SetUp() override { start_cluster(4); }
-
-  AdminOutcome execute_request(const AdminRequest& request) {
-    ClusterClient client(operator_host_, coordinator_addresses_);
-    std::optional<AdminOutcome> outcome;
-    client.execute_request(request, [&](const AdminResult& result) { outcome = result.outcome; });
-    EXPECT_TRUE(simulation_.run_until([&] { return outcome.has_value(); }, 60s));
-    simulation_.run_for(10ms);
-    return outcome.value();
-  }
 
   /// A new node has its view from the active coordinator alone.
   void expect_blocks(bool is_expected) {
@@ -31,8 +21,6 @@ class AccessControlTest : public ControlPlaneTest {
     EXPECT_EQ(view.find_token_refusal({.key_id = "token"}), std::nullopt);
     EXPECT_EQ(std::holds_alternative<Error>(open_channel(make_request("news"))), is_expected);
   }
-
-  SimulatedRuntime& operator_host_ = simulation_.add_host("operator");
 };
 
 TEST_F(AccessControlTest, BlocksSurviveAFailoverAndTheLossOfTheStore) {
