@@ -98,7 +98,7 @@ class AnnotatingStage final : public MediaStage {
 
 /// Encodes the samples and the speech of a model. The result of a unit decodes to the same span of time as
 /// the unit, so results splice with raw packets and with those of another lease. It looks two packets ahead,
-/// plus the model's delay. Of HE-AAC the model gets the core, and the upper band stays as it is.
+/// plus the model's delay. Of HE-AAC the model gets the core, and the upper band stays as it is or is dropped.
 class FilteringStage final : public MediaStage {
  public:
   FilteringStage(ModelDriver driver, StageParameters& parameters)
@@ -107,6 +107,7 @@ class FilteringStage final : public MediaStage {
 
   void process_unit(const Unit& unit) override {
     SplitAacFrame frame = splitter_.split_frame(driver_.read_unit(unit));
+    if (driver_.get_model().get_traits().replaces_audio) frame.upper_band.clear();
     if (!unit.has_flag(unit_flags::decode_only)) upper_bands_.push_back(std::move(frame.upper_band));
     AudioBlock block = decoder_.decode_block(frame.core);
     if (!encoder_ || !encoder_->accepts_block(block)) {

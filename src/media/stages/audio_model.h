@@ -14,6 +14,8 @@ class AudioModel {
     bool changes_audio = true;
     /// process_block returns the audio of this many calls earlier.
     size_t delay_block_count = 0;
+    /// The result may have nothing but the model's samples, so the upper band of HE-AAC is dropped.
+    bool replaces_audio = false;
   };
 
   virtual ~AudioModel() = default;

@@ -24,8 +24,8 @@ class ProgramModel final : public AudioModel {
     StageParameters declaration(read_object());
     const std::string mode = declaration.take_choice("mode", {"annotate", "speak", "filter"});
     traits_.changes_audio = mode != "annotate";
-    is_filter_ = mode == "filter";
-    if (is_filter_) {
+    traits_.replaces_audio = mode == "filter";
+    if (traits_.replaces_audio) {
       traits_.delay_block_count = declaration.take_integer("delay_block_count", 0, 0, max_delay_block_count);
     } else {
       sample_rate_ = declaration.take_integer("sample_rate", 16'000, min_sample_rate, max_sample_rate);
@@ -50,7 +50,7 @@ class ProgramModel final : public AudioModel {
     if (!replay_from.is_null() && !replay_from.is_number_integer())
       throw std::runtime_error(fmt::format("replay_from_us={} is not an integer", replay_from.dump()));
     replay_time_ = replay_from.is_null() ? no_replay : SourceTime(Duration(replay_from.get<int64_t>()));
-    if (is_filter_) read_block(block);
+    if (traits_.replaces_audio) read_block(block);
     for (const nlohmann::json& object : answer["sentences"]) {
       sentences.push_back(parse_sentence(object, timestamp));
       if (object.contains("speech")) sentences.back().speech = read_speech(object["speech"]);
@@ -59,8 +59,8 @@ class ProgramModel final : public AudioModel {
 
  private:
   void write_block(const AudioBlock& block, int64_t timestamp_us, const std::vector<Sentence>& sentences) {
-    const int sample_rate = is_filter_ ? block.sample_rate : sample_rate_;
-    const int channel_count = is_filter_ ? static_cast<int>(block.channels.size()) : 1;
+    const int sample_rate = traits_.replaces_audio ? block.sample_rate : sample_rate_;
+    const int channel_count = traits_.replaces_audio ? static_cast<int>(block.channels.size()) : 1;
     const std::vector<int16_t> samples = resampler_.convert_block(block, sample_rate, channel_count);
     nlohmann::json objects = nlohmann::json::array();
     for (const Sentence& sentence : sentences) objects.push_back(format_sentence(sentence));
@@ -107,7 +107,6 @@ class ProgramModel final : public AudioModel {
 
   ModelProcess& program_;
   Traits traits_;
-  bool is_filter_ = false;
   /// Of the mono samples that the other modes get.
   int sample_rate_ = 0;
   SourceTime replay_time_ = no_replay;

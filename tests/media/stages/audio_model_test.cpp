@@ -112,6 +112,16 @@ TEST_F(AudioModelTest, FilterReplacesSamplesWithoutAShift) {
               testing::Each(testing::AnyOf(0, 1, -1)));
 }
 
+TEST_F(AudioModelTest, FilterAlsoReplacesTheUpperBandOfHighEfficiencyAac) {
+  install_model(R"({"mode": "filter"})", "data = bytes(2 * len(samples))");
+  for (const char* file_name : {"he_aac_v1.aac", "he_aac_v2.aac"}) {
+    const std::vector<float> samples = clips.decode_audio(
+        run_model(clips.generate_units(fmt::format("-i '{}/{}' -c copy", DATA_DIRECTORY, file_name))));
+    ASSERT_FALSE(samples.empty());
+    EXPECT_LT(std::ranges::max(samples), 1e-4) << file_name;
+  }
+}
+
 TEST_F(AudioModelTest, AnnotatorGetsResampledAudioAndLeavesItUnchanged) {
   const std::vector<Unit> input = clips.generate_units(
       "-f lavfi -i 'aevalsrc=0.8*sin(6000*t)*between(t\\,1\\,1.005):s=48000:d=2' -c:a aac");
