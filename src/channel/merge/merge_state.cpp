@@ -32,7 +32,7 @@ MergeState::MergeState(const ChannelConfig& config, LogIndex first_index, LogInd
                        ChannelSnapshot snapshot)
     : config_(config),
       input_(std::move(snapshot.input)),
-      buffers_(config, snapshot.first_positions),
+      buffers_(config, snapshot.first_positions, snapshot.history_frame_count),
       outputs_(config, std::move(snapshot.outputs)),
       leases_(std::move(snapshot.leases)),
       next_index_(first_index),
@@ -95,10 +95,12 @@ void MergeState::drop_released_units() {
     const bool is_history_needed =
         needed < buffers_.get_units()[source].get_end() || !input_.is_history_obsolete(source);
     Position first = is_history_needed ? buffers_.find_decode_start(source, needed) : needed;
-    if (source == Source::audio) {
-      for (const TrackIndex track : sentence_tracks_)
-        first = std::min(first, buffers_.find_replay_start(track, buffers_.get_watermark(track)));
+    if (source == Source::video) {
+      buffers_.drop_frames_before(first, is_history_needed ? buffers_.find_history_start(needed) : first);
+      continue;
     }
+    for (const TrackIndex track : sentence_tracks_)
+      first = std::min(first, buffers_.find_replay_start(track, buffers_.get_watermark(track)));
     buffers_.drop_before(source, first);
   }
 }
@@ -119,6 +121,8 @@ CheckpointRecord MergeState::create_checkpoint(LogIndex commit_index) const {
     snapshot.first_positions[source] = units.get_first();
     if (!units.empty()) checkpoint.replay_from = std::min(checkpoint.replay_from, units.front().index);
   }
+  snapshot.history_frame_count = buffers_.get_first_frame() - snapshot.first_positions.video;
+  snapshot.first_positions.video = buffers_.get_first_frame();
   checkpoint.snapshot = encode_to_bytes(snapshot);
   return checkpoint;
 }

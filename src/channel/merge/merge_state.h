@@ -23,6 +23,8 @@ struct ChannelSnapshot {
   InputState input;
   OutputProgress outputs;
   std::vector<TrackLease> leases;
+  /// The buffered frames before `first_positions.video`, which only new leases get.
+  uint64_t history_frame_count = 0;
 };
 
 /// The deterministic state machine of a channel log: entries in, bundles out. Every replica that applies the

@@ -129,10 +129,9 @@ SourceTime OutputMerger::get_bundle_time(const TrackBuffers& buffers, BundleInde
 VideoRelease OutputMerger::build_video(const TrackBuffers& buffers, BundleIndex bundle) const {
   VideoRelease release{.bundle = bundle, .timestamp = get_bundle_time(buffers, bundle)};
   const Position position = get_bundle_start(bundle).video;
-  const auto& frames = buffers.get_units().video;
   if (position == bundle_ends_[bundle].video) {
     // Once the buffers hold no earlier frame, the next one is a keyframe.
-    release.is_join_point = position == frames.get_first();
+    release.is_join_point = position == buffers.get_first_frame();
     return release;
   }
 

@@ -2,20 +2,34 @@
 
 #include <algorithm>
 
+#include "channel/merge/silence.h"
+
 namespace tracksplit {
 namespace {
 
 /// Primes an audio decoder, filter and encoder, so that a new lease continues the signal.
 constexpr uint64_t audio_warm_up_count = 4;
+/// Covers the 600 ms for which face blur follows a lost face, and the interval of its scans.
+constexpr Duration video_history_duration = 750ms;
+
+/// Returns `first` if no later frame up to `position` is a keyframe.
+Position find_keyframe(const SlidingWindow<LoggedUnit, Position>& frames, Position first, Position position) {
+  while (position > first &&
+         !(frames.contains(position) && frames[position].unit.has_flag(unit_flags::keyframe)))
+    --position;
+  return position;
+}
 
 }  // namespace
 
-TrackBuffers::TrackBuffers(const ChannelConfig& config, PerSource<Position> first_positions)
+TrackBuffers::TrackBuffers(const ChannelConfig& config, PerSource<Position> first_positions,
+                           uint64_t history_frame_count)
     : config_(config),
-      units_{SlidingWindow<LoggedUnit, Position>(first_positions.video),
+      first_frame_(first_positions.video),
+      units_{SlidingWindow<LoggedUnit, Position>(first_frame_ - history_frame_count),
              SlidingWindow<LoggedUnit, Position>(first_positions.audio)} {
   for (const TrackConfig& track : config.tracks) {
-    decisions_.emplace_back(first_positions[track.source]);
+    decisions_.emplace_back(units_[track.source].get_first());
     skip_foreign_positions(decisions_.size() - 1);
   }
 }
@@ -48,6 +62,11 @@ void TrackBuffers::add_decision(const DecisionRecord& record) {
 
 void TrackBuffers::add_grant(const GrantRecord& record) {
   if (record.track == video_track) reference_frames_[record.first_position] = record.reference_frames;
+}
+
+void TrackBuffers::drop_frames_before(Position position, Position history_start) {
+  first_frame_ = std::max(first_frame_, position);
+  drop_before(Source::video, std::min(position, history_start));
 }
 
 void TrackBuffers::drop_before(Source source, Position position) {
@@ -88,15 +107,25 @@ Position TrackBuffers::get_input_end(TrackIndex track) const {
 Position TrackBuffers::find_decode_start(Source source, Position position) const {
   const auto& units = units_[source];
   if (source == Source::audio) return position - std::min(position - units.get_first(), audio_warm_up_count);
-  while (position > units.get_first() &&
-         !(units.contains(position) && units[position].unit.has_flag(unit_flags::keyframe))) {
-    --position;
-  }
-  return position;
+  return find_keyframe(units, first_frame_, position);
+}
+
+Position TrackBuffers::find_history_start(Position position) const {
+  const auto& frames = units_.video;
+  if (config_.request.format != MediaFormat::h264_aac || frames.empty() || position <= frames.get_first())
+    return find_decode_start(Source::video, position);
+  position = std::min(position, frames.get_end() - 1);
+  const SourceTime start_time = frames[position].unit.timestamp - video_history_duration;
+  while (position > frames.get_first() && frames[position - 1].unit.timestamp >= start_time) --position;
+  return find_keyframe(frames, frames.get_first(), position);
 }
 
 Position TrackBuffers::find_replay_start(TrackIndex track, Position position) const {
-  const Position decode_start = find_decode_start(config_.tracks[track].source, position);
+  const TrackConfig& config = config_.tracks[track];
+  // A renderer draws what its analysers have found, so it needs no history.
+  if (config.source == Source::video && (config.lane || !config.analyser))
+    return find_history_start(position);
+  const Position decode_start = find_decode_start(config.source, position);
   const auto& decisions = decisions_[track];
   if (position <= decisions.get_first() || position > decisions.get_end()) return decode_start;
   const uint64_t count =
@@ -106,7 +135,16 @@ Position TrackBuffers::find_replay_start(TrackIndex track, Position position) co
 
 Unit TrackBuffers::get_input(TrackIndex track, Position position) const {
   const TrackConfig& config = config_.tracks[track];
-  return config.input ? get_output(*config.input, position).unit : units_[config.source][position].unit;
+  if (!config.input) return units_[config.source][position].unit;
+  Unit unit = get_output(*config.input, position).unit;
+  // The payload is the input of the stages directly before `track` that have all fallen back. A stage with
+  // state would put its content into later results, which are not withheld.
+  for (std::optional earlier = config.input;
+       earlier && decisions_[*earlier][position].fallback_reason != FallbackReason::none;
+       earlier = config_.tracks[*earlier].input) {
+    if (config_.tracks[*earlier].stage.privacy) replace_with_silence(unit, config_.request.format);
+  }
+  return unit;
 }
 
 Analysis TrackBuffers::get_analysis(TrackIndex track, Position position) const {

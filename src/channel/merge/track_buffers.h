@@ -22,12 +22,16 @@ struct Analysis {
 /// watermark is its next own position, which may be beyond the last unit.
 class TrackBuffers {
  public:
-  TrackBuffers(const ChannelConfig& config, PerSource<Position> first_positions);
+  /// The `history_frame_count` frames before `first_positions.video` are buffered too.
+  TrackBuffers(const ChannelConfig& config, PerSource<Position> first_positions,
+               uint64_t history_frame_count = 0);
 
   /// Each ignores a position before the buffers' start, as a replay from a checkpoint delivers some.
   void add_unit(LogIndex index, const UnitRecord& record);
   void add_decision(const DecisionRecord& record);
   void add_grant(const GrantRecord& record);
+  /// Keeps the frames from `history_start` to `position` only for the replays of new leases.
+  void drop_frames_before(Position position, Position history_start);
   void drop_before(Source source, Position position);
 
   void prefetch_members() const {
@@ -43,6 +47,8 @@ class TrackBuffers {
   void prefetch_positions(Source source, Position first, Position end) const;
 
   const UnitWindows& get_units() const { return units_; }
+  /// The first buffered frame on which the output may depend.
+  Position get_first_frame() const { return first_frame_; }
   Position get_watermark(TrackIndex track) const { return decisions_[track].get_end(); }
   /// The lowest watermark of the tracks that derive from `source`.
   Position get_min_watermark(Source source) const;
@@ -50,9 +56,12 @@ class TrackBuffers {
   Position get_input_end(TrackIndex track) const;
   /// Where a decoder must start in order to process `position`.
   Position find_decode_start(Source source, Position position) const;
+  /// Where a video stage must start that also needs the pictures shortly before `position`.
+  Position find_history_start(Position position) const;
   /// Where a lease of `track` must start in order to process `position`, as its stage has asked for.
   Position find_replay_start(TrackIndex track, Position position) const;
 
+  /// Silence takes the place of a unit that a privacy stage has not processed.
   Unit get_input(TrackIndex track, Position position) const;
   /// `position` must be below get_input_end(track). Empty for a track that reads no analyser.
   Analysis get_analysis(TrackIndex track, Position position) const;
@@ -70,6 +79,7 @@ class TrackBuffers {
   void mark_missing_analysis(OutputUnit& output, TrackIndex track, Position position) const;
 
   const ChannelConfig& config_;
+  Position first_frame_;
   UnitWindows units_;
   std::vector<SlidingWindow<DecisionRecord, Position>> decisions_;
   /// By the first position of their grant.

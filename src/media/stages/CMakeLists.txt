@@ -18,7 +18,7 @@ target_link_libraries(tracksplit_stages PUBLIC
 
 add_library(tracksplit_video_coding STATIC
   analyser_stage.cpp annotation.cpp h264_decoder.cpp h264_encoder.cpp picture.cpp picture_converter.cpp
-  presentation_queue.cpp rendition_encoder.cpp video_filter_stage.cpp)
+  picture_history.cpp presentation_queue.cpp rendition_encoder.cpp video_filter_stage.cpp)
 target_include_directories(tracksplit_video_coding SYSTEM PUBLIC ${OPENCV_INCLUDE_DIRECTORY})
 target_link_libraries(tracksplit_video_coding PUBLIC
   tracksplit_h264 tracksplit_stages PkgConfig::avfilter opencv_core opencv_imgproc)

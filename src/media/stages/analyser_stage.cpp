@@ -4,9 +4,10 @@
 
 namespace tracksplit {
 
-AnalyserStage::AnalyserStage(StageStart& start, ResultWriter write_result)
+AnalyserStage::AnalyserStage(StageStart& start, ResultWriter write_result, Duration history_duration)
     : write_result_(std::move(write_result)),
       is_analyser_(start.is_analyser),
+      history_(history_duration),
       converter_(start.parameters.take_integer("max_pixel_count", 0, 0, std::numeric_limits<int>::max())) {}
 
 void AnalyserStage::process_unit(const Unit& unit) {
@@ -26,11 +27,17 @@ void AnalyserStage::answer_pending_units() {
 
 void AnalyserStage::answer_ready_units() {
   while (const auto presentation = queue_.take_presentation(decoder_.get_reorder_depth())) {
-    if (!presentation->unit.has_flag(unit_flags::decode_only)) answer_live_unit(*presentation);
+    if (presentation->unit.has_flag(unit_flags::decode_only)) {
+      history_.add_picture(*presentation);
+    } else {
+      answer_live_unit(*presentation);
+    }
   }
 }
 
 void AnalyserStage::answer_live_unit(const Presentation& presentation) {
+  for (const PictureHistory::Sample& sample : history_.take_samples())
+    analyse_picture(*converter_.convert_picture(*sample.picture), sample.timestamp, parse_annotation(""));
   nlohmann::json input = parse_annotation(pending_annotations_.front());
   pending_annotations_.pop_front();
   std::optional<std::string> annotation;

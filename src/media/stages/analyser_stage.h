@@ -5,7 +5,7 @@
 
 #include "media/stages/h264_decoder.h"
 #include "media/stages/picture_converter.h"
-#include "media/stages/presentation_queue.h"
+#include "media/stages/picture_history.h"
 #include "media/stages/stage_main.h"
 
 namespace tracksplit {
@@ -20,7 +20,9 @@ class AnalyserStage : public MediaStage {
   void finish_stream() override { answer_pending_units(); }
 
  protected:
-  AnalyserStage(StageStart& start, ResultWriter write_result);
+  /// The analysis depends on the pictures of the last `history_duration`. A few of the decode-only pictures
+  /// in that time are analysed before the first result, and their annotations discarded.
+  AnalyserStage(StageStart& start, ResultWriter write_result, Duration history_duration = 0us);
 
   /// Returns the annotation of a YUV420P picture, or nothing if the analysis is missing. `input_annotation`
   /// is that of the input stage, and has no regions without one.
@@ -34,6 +36,7 @@ class AnalyserStage : public MediaStage {
 
   const ResultWriter write_result_;
   const bool is_analyser_;
+  PictureHistory history_;
   H264Decoder decoder_;
   PresentationQueue queue_;
   PictureConverter converter_;

@@ -98,7 +98,8 @@ class AnnotatingStage final : public MediaStage {
 
 /// Encodes the samples and the speech of a model. The result of a unit decodes to the same span of time as
 /// the unit, so results splice with raw packets and with those of another lease. It looks two packets ahead,
-/// plus the model's delay. Of HE-AAC the model gets the core, and the upper band stays as it is or is dropped.
+/// plus the model's delay. Of HE-AAC the model gets the core, and the upper band stays as it is or is
+/// dropped.
 class FilteringStage final : public MediaStage {
  public:
   FilteringStage(ModelDriver driver, StageParameters& parameters)

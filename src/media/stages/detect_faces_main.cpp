@@ -10,7 +10,7 @@ namespace {
 class FaceDetectionStage final : public AnalyserStage {
  public:
   FaceDetectionStage(StageStart& start, ResultWriter write_result)
-      : AnalyserStage(start, std::move(write_result)), tracker_(start.parameters) {}
+      : AnalyserStage(start, std::move(write_result), FaceTracker::hold_time), tracker_(start.parameters) {}
 
  private:
   std::optional<std::string> analyse_picture(const AVFrame& picture, SourceTime timestamp,

@@ -9,8 +9,6 @@ namespace {
 /// one.
 constexpr Duration max_keyframe_interval = 2010ms;
 constexpr double max_frame_rate = 120;
-/// Bounds the time that the history adds to a failover.
-constexpr int history_picture_count = 5;
 
 /// Prefers the rate that the stream declares: frame durations vary with the rounding of timestamps, and every
 /// lease of a channel should write the same parameter sets.
@@ -23,9 +21,7 @@ int get_nominal_frame_rate(const H264Decoder& decoder, Duration frame_duration) 
 }  // namespace
 
 VideoFilterStage::VideoFilterStage(StageStart& start, ResultWriter write_result, Duration history_duration)
-    : write_result_(std::move(write_result)),
-      history_duration_(history_duration),
-      encoder_(start.parameters) {
+    : write_result_(std::move(write_result)), history_(history_duration), encoder_(start.parameters) {
   if (start.is_analyser)
     throw std::invalid_argument("this stage returns no annotations, so it cannot be the input of another");
 }
@@ -50,21 +46,11 @@ void VideoFilterStage::answer_pending_units() {
 void VideoFilterStage::answer_ready_units() {
   while (const auto presentation = queue_.take_presentation(decoder_.get_reorder_depth())) {
     if (presentation->unit.has_flag(unit_flags::decode_only)) {
-      add_to_history(*presentation);
+      history_.add_picture(*presentation);
     } else {
       write_picture(*presentation);
     }
   }
-}
-
-void VideoFilterStage::add_to_history(const Presentation& presentation) {
-  const SourceTime timestamp = presentation.unit.timestamp;
-  while (!history_.empty() && timestamp - history_.front().timestamp > history_duration_)
-    history_.pop_front();
-  const bool is_due =
-      history_.empty() || timestamp - history_.back().timestamp >= history_duration_ / history_picture_count;
-  if (is_due && presentation.picture != nullptr)
-    history_.push_back({.timestamp = timestamp, .picture = share_frame(*presentation.picture)});
 }
 
 FfmpegPointer<AVFrame> VideoFilterStage::render_picture(const Presentation& presentation, bool is_accepted) {
@@ -80,8 +66,8 @@ FfmpegPointer<AVFrame> VideoFilterStage::render_picture(const Presentation& pres
 }
 
 void VideoFilterStage::write_picture(const Presentation& presentation) {
-  for (const PastPicture& past : std::exchange(history_, {}))
-    filter_picture(*converter_.convert_picture(*past.picture), past.timestamp);
+  for (const PictureHistory::Sample& sample : history_.take_samples())
+    filter_picture(*converter_.convert_picture(*sample.picture), sample.timestamp);
   const Unit& unit = presentation.unit;
   const bool is_accepted = accept_picture(presentation);
   auto picture = render_picture(presentation, is_accepted);

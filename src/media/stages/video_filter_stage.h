@@ -1,12 +1,11 @@
 #pragma once
 
-#include <deque>
 #include <future>
 #include <optional>
 
 #include "media/stages/h264_decoder.h"
 #include "media/stages/picture_converter.h"
-#include "media/stages/presentation_queue.h"
+#include "media/stages/picture_history.h"
 #include "media/stages/rendition_encoder.h"
 #include "media/stages/stage_main.h"
 
@@ -33,25 +32,18 @@ class VideoFilterStage : public MediaStage {
   virtual bool accept_picture(const Presentation& /*presentation*/) { return true; }
 
  private:
-  struct PastPicture {
-    SourceTime timestamp;
-    FfmpegPointer<AVFrame> picture;
-  };
-
   void answer_pending_units();
   void answer_ready_units();
-  void add_to_history(const Presentation& presentation);
   FfmpegPointer<AVFrame> render_picture(const Presentation& presentation, bool is_accepted);
   void write_picture(const Presentation& presentation);
   void wait_for_encoder();
 
   const ResultWriter write_result_;
-  const Duration history_duration_;
+  PictureHistory history_;
   H264Decoder decoder_;
   PresentationQueue queue_;
   PictureConverter converter_;
   RenditionEncoder encoder_;
-  std::deque<PastPicture> history_;
   FfmpegPointer<AVFrame> last_result_;
   /// Empty until the first result.
   std::optional<SourceTime> last_keyframe_time_;

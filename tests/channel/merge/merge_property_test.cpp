@@ -102,6 +102,19 @@ TEST(MergeProperty, PairingDoesNotDependOnArrivalOrder) {
   }
 }
 
+TEST(MergeProperty, FramesThatAreKeptAsHistoryChangeNoBundle) {
+  ChannelConfig config = Log::make_config();
+  config.request.format = MediaFormat::h264_aac;
+  for (uint64_t seed = 0; seed < seed_count / 4; ++seed) {
+    Log without_history;
+    Log with_history(config);
+    write_log(without_history, generate_media(seed), seed);
+    write_log(with_history, generate_media(seed), seed);
+    ASSERT_TRUE(encode_to_bytes(with_history.releases) == encode_to_bytes(without_history.releases))
+        << "seed=" << seed;
+  }
+}
+
 TEST(MergeProperty, ReplayFromAnyCheckpointReleasesTheSameBytes) {
   size_t checkpoint_count = 0;
   for (uint64_t seed = 0; seed < seed_count / 4; ++seed) {

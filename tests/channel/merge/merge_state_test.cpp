@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/core/checksum.h"
 #include "channel/merge/channel_log_builder.h"
 
 namespace tracksplit {
@@ -96,6 +97,48 @@ TEST(MergeState, PrivacyStageFallbackIsNeverPublic) {
   const Unit packet = log.get_bundles(0)[0].audio.packets[0].unit;
   EXPECT_TRUE(packet.has_flag(unit_flags::withheld));
   EXPECT_TRUE(packet.payload.empty());
+}
+
+TEST(MergeState, LaterStagesGetSilenceForTheFallbackOfAPrivacyStage) {
+  constexpr TrackIndex subtitles = 5;
+  ChannelConfig config = Log::make_config();
+  config.tracks[Log::denoise].stage.privacy = true;
+  config.tracks.push_back({"subtitles", Source::audio, Log::spanish});
+  Log log(config);
+  add_media(log, 1);
+  log.fall_back(Log::denoise);
+  log.process(Log::denoise);
+  log.fall_back(Log::spanish);
+  log.fall_back(Log::spanish);
+  for (const TrackIndex track : {Log::french, subtitles}) {
+    const Unit silence = log.state.get_buffers().get_input(track, Position{0});
+    EXPECT_EQ(silence.payload.as_text(), std::string(4, '\0'));
+    EXPECT_EQ(silence.checksum, compute_checksum(silence.payload));
+    EXPECT_EQ(log.state.get_buffers().get_input(track, Position{1}).payload.as_text(), "denoise1");
+  }
+}
+
+TEST(MergeState, ReplayOfRealVideoCoversTheHoldTimeOfALostFace) {
+  ChannelConfig config = Log::make_config();
+  config.request = {.format = MediaFormat::h264_aac, .rates = {.video = {40ms}}};
+  Log log(config);
+  for (uint64_t index = 0; index < 200; ++index) {
+    log.add_unit(Source::video, index * 40ms, 40ms, index % 50 == 0);
+    // The 18 frames before this one are at most 750 ms older.
+    const Position expected{(std::max<uint64_t>(index, 18) - 18) / 50 * 50};
+    const CheckpointRecord checkpoint = log.state.create_checkpoint();
+    MergeState restored(log.config, log.state.get_next_index(), checkpoint);
+    std::vector<Release> releases;
+    for (const Record& record : std::span(log.records).subspan(to_integer(checkpoint.replay_from) - 1))
+      restored.apply_record(record, releases);
+    for (const MergeState* state : {&log.state, &restored})
+      ASSERT_EQ(state->get_buffers().find_replay_start(video_track, Position{index}), expected) << index;
+    // A merger that ignores the history must get the buffers that it would have itself.
+    ASSERT_EQ(decode<ChannelSnapshot>(checkpoint.snapshot).first_positions.video,
+              Position{(std::max<uint64_t>(index, 1) - 1) / 50 * 50});
+    log.process(video_track);
+  }
+  EXPECT_EQ(log.state.get_buffers().get_units().video.get_first(), Position{150});
 }
 
 TEST(MergeState, RendererFollowsTheSlowestLaneAndMarksMissingAnalysis) {

@@ -10,6 +10,7 @@
 #include <numeric>
 
 #include "adapters/stage/stage_check.h"
+#include "channel/merge/silence.h"
 #include "media/stages/clip.h"
 #include "media/stages/transcript.h"
 
@@ -134,6 +135,16 @@ TEST(Denoise, SuppressesNoiseAndHumDirectlyAfterSpeech) {
     EXPECT_LT(get_rms(std::span(after).subspan(5 * 48000, 24000)),
               get_rms(std::span(before).subspan(5 * 48000, 24000)) / 3)
         << noise;
+  }
+}
+
+TEST(AudioStages, SilenceForAWithheldUnitDecodesInEveryChannelLayout) {
+  const ClipDirectory clips;
+  for (const std::string layout : {"mono", "stereo", "3.0", "4.0", "5.0", "5.1", "7.1"}) {
+    std::vector<Unit> units = clips.generate_units(
+        "-f lavfi -i sine=r=44100:d=0.2 -af aformat=channel_layouts=" + layout + " -c:a aac");
+    for (Unit& unit : units) replace_with_silence(unit, MediaFormat::h264_aac);
+    EXPECT_EQ(clips.decode_audio(units), std::vector<float>(units.size() * packet_sample_count)) << layout;
   }
 }
 

@@ -127,6 +127,21 @@ TEST_F(FaceBlur, KeepsALostFaceBlurredAcrossAFailover) {
   EXPECT_GT(measure_retained_detail(sources.back(), results.back(), {48, 88}, 48), 0.75);
 }
 
+TEST_F(FaceBlur, DetectorHoldsALostFaceForItsWholeTimeAcrossAFailover) {
+  // The face is last visible in frame 11, which the history does not sample. Frame 28 is 567 ms later.
+  const std::vector<Unit> input = generate_scene(
+      clips, {320, 180}, 48, 40, "0:40:enable='lt(n,12)',drawgrid=w=12:h=12:t=4:c=white:enable='gte(n,12)'");
+  OfferLease offer = make_stage_offer("detect_faces", Source::video);
+  offer.track.lane = Lane{};
+  for (const size_t failover_position : {14, 28}) {
+    std::vector<Unit> annotations = input;
+    process_units(offer, input, {0, failover_position, input.size()}, annotations);
+    for (size_t index = failover_position; index <= 28; ++index)
+      EXPECT_THAT(std::string(annotations[index].payload.as_text()), HasSubstr("ellipse_angle")) << index;
+    EXPECT_EQ(annotations.back().payload.as_text(), R"({"regions":[]})");
+  }
+}
+
 TEST_F(FaceBlur, RunsAsAnAnalyserInLanes) {
   const cv::Size size(320, 180);
   const std::vector<Unit> input = generate_scene(clips, size, 48, 6, "0:40");
