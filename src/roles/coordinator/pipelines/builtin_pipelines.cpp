@@ -55,9 +55,14 @@ void add_default_original_output(PipelineConfig& pipeline) {
       translator->config.privacy)
     return;
   const PipelineStage* original = find_stage(pipeline, get_untranslated_input(pipeline, *translator));
-  if (original == nullptr) original = find_stage(pipeline, translator->input);
-  if (original != nullptr && !original->is_per_language) pipeline.original_output = original->name;
   pipeline.source_language = "en";
+  // A recognizer passes its audio on unchanged, so only a private stage before it protects that audio.
+  const PipelineStage* recognizer = find_stage(pipeline, translator->input);
+  if (recognizer == nullptr || recognizer->config.privacy ||
+      (original == recognizer && is_private(pipeline, *recognizer)))
+    return;
+  if (original == nullptr) original = recognizer;
+  if (!original->is_per_language) pipeline.original_output = original->name;
 }
 
 bool blurs_faces(const PipelineConfig& pipeline) {

@@ -21,7 +21,7 @@ PipelineConfig make_synthetic_pipeline();
 PipelineConfig make_media_pipeline();
 
 /// If the bundled translator gives `pipeline` its audio, offers the English audio that it reads as the
-/// original.
+/// original, unless that is the input of a private stage.
 void add_default_original_output(PipelineConfig& pipeline);
 
 /// The video stage is the bundled blur, and its fallback is withheld.

@@ -38,4 +38,26 @@ const std::string& get_untranslated_input(const PipelineConfig& pipeline, const 
   return input.empty() && original != nullptr && original < &stage ? original->name : input;
 }
 
+bool supports_language(const PipelineStage& stage, const std::string& language) {
+  return stage.supported_languages.empty() || std::ranges::count(stage.supported_languages, language) != 0;
+}
+
+bool is_private(const PipelineConfig& pipeline, const PipelineStage& stage) {
+  const PipelineStage* input = find_stage(pipeline, stage.input);
+  return stage.config.privacy || (input != nullptr && is_private(pipeline, *input));
+}
+
+bool has_track(const PipelineConfig& pipeline, const PipelineStage& stage, const std::string& language) {
+  const bool is_supported = supports_language(stage, language);
+  const PipelineStage* input =
+      find_stage(pipeline, is_supported ? stage.input : get_untranslated_input(pipeline, stage));
+  if (input != nullptr && !has_track(pipeline, *input, language)) return false;
+  if (stage.name == pipeline.subtitle_output)
+    return is_supported && (input == nullptr || supports_language(*input, language));
+  if (is_supported) return true;
+  if (stage.name == pipeline.caption_output || stage.config.privacy) return false;
+  // Viewers get the original output anyway.
+  return !is_private(pipeline, stage) || (input != nullptr && input->name == pipeline.original_output);
+}
+
 }  // namespace tracksplit

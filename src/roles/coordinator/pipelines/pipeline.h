@@ -16,7 +16,8 @@ struct PipelineStage {
   /// One track per language of the channel. Required if `input` runs per language.
   bool is_per_language = false;
   StageConfig config;
-  /// Empty allows all. The track of any other language passes its input on, marked as untranslated.
+  /// Empty allows all. The track of any other language passes its input on, marked as untranslated,
+  /// if has_track() allows that.
   std::vector<std::string> supported_languages;
   /// Video only: added to `config.cpu_per_unit` for each million pixels of a picture.
   Duration cpu_per_megapixel{};
@@ -60,5 +61,11 @@ bool reads_transcribe_stage(const PipelineConfig& pipeline, const PipelineStage&
 bool has_sentence_input(const PipelineConfig& pipeline, const PipelineStage& stage);
 /// Returns the name of the stage whose audio `stage` passes on for a language that it does not support.
 const std::string& get_untranslated_input(const PipelineConfig& pipeline, const PipelineStage& stage);
+bool supports_language(const PipelineStage& stage, const std::string& language);
+/// Whether `stage` or one before it in its chain has `privacy`.
+bool is_private(const PipelineConfig& pipeline, const PipelineStage& stage);
+/// False if the track of `stage` for `language`, or one that it reads, would pass audio on as captions, or
+/// would pass on the input of a private stage.
+bool has_track(const PipelineConfig& pipeline, const PipelineStage& stage, const std::string& language);
 
 }  // namespace tracksplit

@@ -1,6 +1,5 @@
 #include "roles/coordinator/pipelines/request_expansion.h"
 #include <algorithm>
-#include <map>
 #include "adapters/stage/media_stage_configs.h"
 #include "roles/coordinator/admission/lanes.h"
 #include "roles/coordinator/admission/video_cost.h"
@@ -34,10 +33,6 @@ void validate_rates(const ChannelRequest& request) {
                     max_playout_delay / 1ms);
 }
 
-bool supports_language(const PipelineStage& stage, const std::string& language) {
-  return stage.supported_languages.empty() || std::ranges::count(stage.supported_languages, language) != 0;
-}
-
 const PipelineConfig& select_pipeline(const std::string& name, MediaFormat format,
                                       const std::vector<PipelineConfig>& pipelines) {
   if (name.empty()) {
@@ -66,7 +61,6 @@ void add_video_tracks(ChannelConfig& config, const PipelineConfig& pipeline) {
                       .stage = scale_to_picture(stage.config, model, config.request),
                       .analyser = analyser};
     track.cost_microcores = compute_cost_microcores(track.stage, rate);
-    if (analyser) track.stage.privacy |= config.tracks[*analyser].stage.privacy;
     if (!is_analyser(pipeline, stage)) {
       config.tracks[video_track] = std::move(track);
       continue;
@@ -85,6 +79,19 @@ void add_video_tracks(ChannelConfig& config, const PipelineConfig& pipeline) {
   }
 }
 
+std::string get_track_name(const PipelineStage& stage, const std::string& language) {
+  return stage.is_per_language ? stage.name + "." + language : stage.name;
+}
+
+/// Empty if `stage` is null or has no track for `language`.
+std::optional<TrackIndex> find_track(const ChannelConfig& config, const PipelineStage* stage,
+                                     const std::string& language) {
+  if (stage == nullptr) return std::nullopt;
+  const auto found = std::ranges::find(config.tracks, get_track_name(*stage, language), &TrackConfig::name);
+  if (found == config.tracks.end()) return std::nullopt;
+  return found - config.tracks.begin();
+}
+
 /// Returns the track of `stage` for the original output. A stage that runs per language gets one more track,
 /// if it supports the source language.
 std::optional<TrackIndex> add_source_language_track(ChannelConfig& config, const PipelineConfig& pipeline,
@@ -92,11 +99,8 @@ std::optional<TrackIndex> add_source_language_track(ChannelConfig& config, const
   if (stage.is_per_language && stage.name == pipeline.audio_output)
     return add_source_language_track(config, pipeline, *find_stage(pipeline, pipeline.original_output));
   const std::string& language = pipeline.source_language;
-  TrackConfig track{.name = stage.is_per_language ? stage.name + "." + language : stage.name,
-                    .source = Source::audio,
-                    .stage = stage.config};
-  const auto found = std::ranges::find(config.tracks, track.name, &TrackConfig::name);
-  if (found != config.tracks.end()) return found - config.tracks.begin();
+  if (const std::optional<TrackIndex> found = find_track(config, &stage, language)) return found;
+  TrackConfig track{.name = get_track_name(stage, language), .source = Source::audio, .stage = stage.config};
   if (language.empty() || !supports_language(stage, language)) return std::nullopt;
   if (!stage.input.empty()) {
     track.input = add_source_language_track(config, pipeline, *find_stage(pipeline, stage.input));
@@ -107,6 +111,49 @@ std::optional<TrackIndex> add_source_language_track(ChannelConfig& config, const
   track.cost_microcores = compute_cost_microcores(track.stage, config.request.rates.audio);
   config.tracks.push_back(std::move(track));
   return config.tracks.size() - 1;
+}
+
+/// Leaves out the languages whose audio would be the input of a private stage. Only those that the pipeline
+/// does not list are refused, because a request may have got the others as its default.
+std::vector<std::string> select_languages(const ChannelRequest& request, const PipelineConfig& pipeline) {
+  std::vector<std::string> languages = request.languages.empty() ? pipeline.languages : request.languages;
+  validate_languages(languages);
+  if (!pipeline.original_output.empty()) std::erase(languages, original_language);
+  std::vector<std::string> selected;
+  for (const std::string& language : languages) {
+    if (has_track(pipeline, *find_stage(pipeline, pipeline.audio_output), language)) {
+      selected.push_back(language);
+      continue;
+    }
+    const bool is_only_output =
+        selected.empty() && language == languages.back() && pipeline.original_output.empty();
+    require_condition(
+        std::ranges::count(pipeline.languages, language) != 0 && !is_only_output,
+        "language \"{}\" is not in the supported_languages of a private stage of pipeline \"{}\"", language,
+        pipeline.name);
+  }
+  return selected;
+}
+
+void add_audio_track(ChannelConfig& config, const PipelineConfig& pipeline, const PipelineStage& stage,
+                     const std::string& language) {
+  const bool is_supported = supports_language(stage, language);
+  const std::string& input = is_supported ? stage.input : get_untranslated_input(pipeline, stage);
+  TrackConfig track{.name = get_track_name(stage, language),
+                    .source = Source::audio,
+                    .input = find_track(config, find_stage(pipeline, input), language),
+                    .stage = is_supported ? stage.config : get_untranslated_config()};
+  track.cost_microcores = compute_cost_microcores(track.stage, config.request.rates.audio);
+  config.tracks.push_back(std::move(track));
+}
+
+/// Makes each track private that derives from a private one.
+void propagate_privacy(std::vector<TrackConfig>& tracks) {
+  for (TrackConfig& track : tracks) {
+    const auto upstream = track.source == Source::video ? &TrackConfig::analyser : &TrackConfig::input;
+    for (std::optional earlier = track.*upstream; earlier; earlier = tracks[*earlier].*upstream)
+      track.stage.privacy |= tracks[*earlier].stage.privacy;
+  }
 }
 
 }  // namespace
@@ -126,56 +173,37 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
   validate_channel_name(request.name);
   validate_reservation(request);
   const PipelineConfig& pipeline = select_pipeline(request.pipeline, request.format, pipelines);
-  std::vector<std::string> languages = request.languages.empty() ? pipeline.languages : request.languages;
-  validate_languages(languages);
-  if (!pipeline.original_output.empty()) std::erase(languages, original_language);
+  const std::vector<std::string> languages = select_languages(request, pipeline);
   validate_track_count(pipeline, languages.size());
 
   const PipelineConfig& default_pipeline = select_pipeline("", request.format, pipelines);
   ChannelConfig config{.request = request,
                        .source_language = pipeline.source_language,
                        .defaults = {default_pipeline.name, default_pipeline.languages}};
-  std::map<std::string, TrackIndex> first_tracks;
-  const auto get_track = [&](const std::string& stage_name, size_t language_index) {
-    const size_t offset = find_stage(pipeline, stage_name)->is_per_language ? language_index : 0;
-    return static_cast<TrackIndex>(first_tracks.at(stage_name) + offset);
-  };
-  std::map<size_t, TrackIndex> subtitle_tracks;
   config.tracks.resize(video_track + 1);
   for (const PipelineStage& stage : pipeline.stages) {
     if (stage.source != Source::audio) continue;
-    first_tracks[stage.name] = static_cast<TrackIndex>(config.tracks.size());
-    for (size_t index = 0; index < (stage.is_per_language ? languages.size() : 1); ++index) {
-      const bool is_supported = !stage.is_per_language || supports_language(stage, languages[index]);
-      if (stage.name == pipeline.subtitle_output) {
-        const PipelineStage* input = find_stage(pipeline, stage.input);
-        if (!is_supported || (input != nullptr && !supports_language(*input, languages[index]))) continue;
-        subtitle_tracks[index] = static_cast<TrackIndex>(config.tracks.size());
-      }
-      TrackConfig& track = config.tracks.emplace_back();
-      track.name = stage.is_per_language ? stage.name + "." + languages[index] : stage.name;
-      track.source = Source::audio;
-      track.stage = is_supported ? stage.config : get_untranslated_config();
-      const std::string& input = is_supported ? stage.input : get_untranslated_input(pipeline, stage);
-      if (!input.empty()) track.input = get_track(input, index);
-      track.cost_microcores = compute_cost_microcores(track.stage, request.rates.audio);
+    for (const std::string& language : stage.is_per_language ? languages : std::vector<std::string>(1)) {
+      if (has_track(pipeline, stage, language)) add_audio_track(config, pipeline, stage, language);
     }
   }
-  if (!pipeline.original_output.empty()) {
+  const PipelineStage* captions = find_stage(pipeline, pipeline.caption_output);
+  if (const PipelineStage* original = find_stage(pipeline, pipeline.original_output)) {
     OutputConfig& output = config.outputs.emplace_back();
     output.language = original_language;
-    output.audio_track = get_track(pipeline.original_output, 0);
-    if (const PipelineStage* captions = find_stage(pipeline, pipeline.caption_output))
-      output.caption_track = add_source_language_track(config, pipeline, *captions);
+    output.audio_track = find_track(config, original, "").value();
+    if (captions != nullptr) output.caption_track = add_source_language_track(config, pipeline, *captions);
   }
-  for (size_t index = 0; index < languages.size(); ++index) {
+  for (const std::string& language : languages) {
     OutputConfig& output = config.outputs.emplace_back();
-    output.language = languages[index];
-    output.audio_track = get_track(pipeline.audio_output, index);
-    if (!pipeline.caption_output.empty()) output.caption_track = get_track(pipeline.caption_output, index);
-    if (subtitle_tracks.contains(index)) output.caption_track = subtitle_tracks[index];
+    output.language = language;
+    output.audio_track = find_track(config, find_stage(pipeline, pipeline.audio_output), language).value();
+    output.caption_track = find_track(config, find_stage(pipeline, pipeline.subtitle_output), language);
+    if (!output.caption_track && captions != nullptr && has_track(pipeline, *captions, language))
+      output.caption_track = find_track(config, captions, language);
   }
   add_video_tracks(config, pipeline);
+  propagate_privacy(config.tracks);
   // Viewers read a bundle only after their output's delay.
   config.retention = retention + compute_max_viewer_delay(config);
   return config;
