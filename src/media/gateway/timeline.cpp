@@ -124,9 +124,21 @@ std::optional<Duration> Timeline::resolve_first_time(bool is_final) {
                           times[0] > std::max(times[1], times[2]) +
                                          (source == Source::video ? min_jump : clock.cadence.get_tolerance());
   const Duration time = is_outlier ? times[1] - clock.cadence.get_interval() : times[0];
-  if (!other.last_time || abs(time - *other.last_time) <= max_initial_distance) return time;
-  clock.offset += *other.last_time - time;
-  return other.last_time;
+  if (!other.last_time) return time;
+
+  // The other source's clock has run on while it paused, as a still picture does. If the connection has
+  // stalled instead, that source's next frames arrive together with these.
+  const Duration running_time = other.last_lead + arrivals_.front().time.time_since_epoch();
+  const std::vector<Duration> other_times = list_times(get_other_source(source));
+  Duration other_time = *other.last_time;
+  if (running_time - other_time > max_delay_change) {
+    if (other_times.empty() && !is_final && abs(time - running_time) > max_initial_distance)
+      return std::nullopt;
+    other_time = other_times.empty() ? running_time : other_times.front();
+  }
+  if (abs(time - other_time) <= max_initial_distance) return time;
+  clock.offset += other_time - time;
+  return other_time;
 }
 
 std::optional<Duration> Timeline::resolve_jump(const std::vector<Duration>& times, bool is_final) const {

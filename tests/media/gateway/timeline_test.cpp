@@ -216,6 +216,33 @@ class FaultyEncoder {
   std::mt19937_64 random_;
 };
 
+TEST(Timeline, ASourceThatStartsDuringAPauseOfTheOtherIsInSync) {
+  for (const Source late_source : all_sources) {
+    for (const Duration clock_offset : {0s, -12s, 100s}) {
+      std::vector<Sample> samples = capture_stream(30);
+      std::erase_if(samples, [&](const Sample& sample) {
+        return sample.source == late_source ? sample.capture_time < 12s
+                                            : sample.capture_time > 2s && sample.capture_time < 14s;
+      });
+      for (Sample& sample : samples) sample.encoder_time += sample.source == late_source ? clock_offset : 0s;
+      run_timeline(samples);
+      EXPECT_TRUE(is_in_sync(samples)) << "clock_offset_s=" << clock_offset / 1s;
+    }
+  }
+}
+
+TEST(Timeline, ASourceThatStartsDuringAStallOfTheConnectionIsInSync) {
+  std::vector<Sample> samples = capture_stream(30);
+  std::erase_if(samples, [](const Sample& sample) {
+    return sample.source == Source::audio && sample.capture_time < 2s;
+  });
+  for (Sample& sample : samples) {
+    if (sample.capture_time > 2s) sample.arrival_time = std::max<Duration>(sample.arrival_time, 11s);
+  }
+  run_timeline(samples);
+  EXPECT_TRUE(is_in_sync(samples));
+}
+
 TEST(TimelineTest, SourcesStayInSyncUnderRandomFaults) {
   for (const uint64_t seed : list_seeds()) {
     std::vector<Sample> samples = FaultyEncoder(seed).generate_stream();
