@@ -11,6 +11,10 @@ cpack --config "$1/CPackConfig.cmake" -B "$work_directory" -D CPACK_DEBIAN_COMPR
 cd "$work_directory"
 dpkg-deb --extract tracksplit_*.deb root
 grep --recursive --include=tracksplit@.service --line-regexp OOMPolicy=continue root
+# The relocatable bundle has every program of the package.
+"$source_directory/../../scripts/make_bundle.sh" bundle
+for program in root/usr/bin/*; do ls "bundle/libexec/${program##*/}"; done
+rm -r bundle
 cmake -S "$source_directory/consumer" -B consumer -G Ninja -D CMAKE_PREFIX_PATH="$PWD/root/usr"
 cmake --build consumer
 
