@@ -54,14 +54,14 @@ constexpr std::array message_checks{&check_round_trip<Messages>...};
 constexpr auto all_message_checks = message_checks<
     Error, Heartbeat, PublishRequest, PublishAccepted, PublishUnit, PublishAck, PublishEnd, WatchRequest,
     WatchAccepted, Bundle, WatchEnded, RegisterNode, RedirectNode, DirectoryUpdate, ChannelConfigNotice,
-    FetchView, OpenChannel, OpenChannelReply, ReportChannel, ReportLoad, DrainNode, AdminRequest, AdminReply,
-    OfferLease, ResumeLease, DetachLease, ReserveLease, LeaseAccepted, LeaseRefused, ReleaseLease, Work,
-    WorkResult, ProbeLease, LeaseWarm, FlushLease, ProcessorLoad, Hello, StatusRequest, StatusReply,
-    SilenceReport, Append, AppendReply, VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer,
-    RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply, WatchLeader, UnwatchLeader, LeaderNotice,
-    CloseStream, OpenInput, InputUnit, EndInput, InputProgress, Subscribe, ReportAudience, SubscribeAccepted,
-    VideoPart, AudioPart, OutputEnded, SwitchServer, ServerBusy, MergerLag, ReferenceFrame, ReportActivity,
-    EventQuery, EventPage, LogEntry>;
+    FetchView, OpenChannel, OpenChannelReply, ReportChannel, ReportTimelineEnd, ReportLoad, DrainNode,
+    AdminRequest, AdminReply, OfferLease, ResumeLease, DetachLease, ReserveLease, LeaseAccepted, LeaseRefused,
+    ReleaseLease, Work, WorkResult, ProbeLease, LeaseWarm, FlushLease, ProcessorLoad, Hello, StatusRequest,
+    StatusReply, SilenceReport, Append, AppendReply, VoteRequest, VoteReply, TakeLeadership, RecoveryQuery,
+    RecoveryAnswer, RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply, WatchLeader, UnwatchLeader,
+    LeaderNotice, CloseStream, OpenInput, InputUnit, EndInput, InputProgress, Subscribe, ReportAudience,
+    SubscribeAccepted, VideoPart, AudioPart, OutputEnded, SwitchServer, ServerBusy, MergerLag, ReferenceFrame,
+    ReportActivity, EventQuery, EventPage, LogEntry>;
 
 /// Returns the frames of `stream`, encoded again, and the text of the error that ended it.
 std::string split_stream(const Bytes& stream, size_t read_size) {

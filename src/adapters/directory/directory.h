@@ -82,6 +82,8 @@ class Directory {
   /// Keeps `report` current at the coordinator, across reconnects, until withdraw_report.
   virtual void report_channel(const ChannelReport& report) = 0;
   virtual void withdraw_report(ChannelId channel) = 0;
+  /// Sends ReportTimelineEnd once, if a coordinator is reachable.
+  virtual void report_timeline_end(ChannelId /*channel*/, const TimelineEnd& /*end*/) {}
   /// Asks the coordinator to mark this node as draining.
   virtual void announce_drain() = 0;
 

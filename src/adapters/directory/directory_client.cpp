@@ -96,6 +96,10 @@ class DirectoryClient::Impl {
 
   void withdraw_report(ChannelId channel) { reports_.erase(channel); }
 
+  void report_timeline_end(ChannelId channel, const TimelineEnd& end) {
+    if (is_registered_) send(ReportTimelineEnd{channel, end});
+  }
+
   void announce_drain() {
     self_.state = NodeState::draining;
     send_registration();
@@ -402,6 +406,10 @@ void DirectoryClient::raise_reservation(ChannelId channel, const ChannelRequest&
 void DirectoryClient::report_channel(const ChannelReport& report) { impl_->report_channel(report); }
 
 void DirectoryClient::withdraw_report(ChannelId channel) { impl_->withdraw_report(channel); }
+
+void DirectoryClient::report_timeline_end(ChannelId channel, const TimelineEnd& end) {
+  impl_->report_timeline_end(channel, end);
+}
 
 void DirectoryClient::announce_drain() { impl_->announce_drain(); }
 

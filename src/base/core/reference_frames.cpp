@@ -14,7 +14,7 @@ void ReferenceFrames::add_frame(const Unit& frame) {
       total_size_ -= obsolete->payload.size();
     position = frames_.erase(frames_.begin(), position);
   }
-  if (frames_.size() == max_frame_count || total_size_ + frame.payload.size() > max_total_size) return;
+  if (frames_.size() == max_gop_frame_count || total_size_ + frame.payload.size() > max_gop_size) return;
   total_size_ += frame.payload.size();
   frames_.insert(position, frame);
 }

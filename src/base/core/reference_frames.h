@@ -10,10 +10,7 @@ namespace tracksplit {
 /// They may be added in any order, as the parts of a group of pictures arrive from several ingests.
 class ReferenceFrames {
  public:
-  /// Further frames are dropped.
-  static constexpr size_t max_frame_count = 1200;
-  static constexpr size_t max_total_size = 16 * 1024 * 1024;
-
+  /// Drops a frame beyond max_gop_frame_count or max_gop_size.
   void add_frame(const Unit& frame);
   /// True if the frames start with a keyframe and are consecutive up to the one before `sequence`.
   bool is_complete_before(uint64_t sequence) const;

@@ -1,8 +1,29 @@
 #include "base/core/reservation.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace tracksplit {
+
+std::optional<std::string> describe_invalid_rates(const PerSource<SourceRate>& rates) {
+  constexpr Duration min_unit_interval = 2ms;
+  constexpr PerSource<uint32_t> max_source_kbps{.video = 200'000, .audio = 10'000};
+  if (!rates.video.is_present() && !rates.audio.is_present())
+    return "the channel declares neither a video nor an audio rate";
+  for (const Source source : all_sources) {
+    const SourceRate& rate = rates[source];
+    const std::string_view name = source == Source::video ? "video" : "audio";
+    if (rate.unit_interval != 0us &&
+        (rate.unit_interval < min_unit_interval || rate.unit_interval > max_unit_duration)) {
+      return fmt::format("{} unit_interval_us={} is neither 0 nor within {} to {}", name,
+                         rate.unit_interval.count(), min_unit_interval.count(), max_unit_duration.count());
+    }
+    if (rate.kbps > max_source_kbps[source])
+      return fmt::format("{} kbps={} exceeds max_kbps={}", name, rate.kbps, max_source_kbps[source]);
+  }
+  return std::nullopt;
+}
 
 ChannelRequest combine_reservations(ChannelRequest reserved, const ChannelRequest& request) {
   for (const Source source : all_sources) {

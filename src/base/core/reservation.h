@@ -7,6 +7,9 @@
 
 namespace tracksplit {
 
+/// Returns why no channel can have `rates`, or nothing if they are within the limits.
+std::optional<std::string> describe_invalid_rates(const PerSource<SourceRate>& rates);
+
 /// Returns `reserved` with the higher rates and the larger picture of the two. It gains no source.
 ChannelRequest combine_reservations(ChannelRequest reserved, const ChannelRequest& request);
 

@@ -42,6 +42,9 @@ inline constexpr uint8_t stage_result = keyframe | untranslated | repeated;
 }  // namespace unit_flags
 
 inline constexpr size_t max_payload_size = 4 * 1024 * 1024;
+/// These two bound a replay after a failure, and the bundle that starts a fallback span.
+inline constexpr uint32_t max_gop_frame_count = 1200;
+inline constexpr uint64_t max_gop_size = 48 * 1024 * 1024;
 /// Of an analyser's result for one frame.
 inline constexpr size_t max_annotation_size = 64 * 1024;
 inline constexpr Duration max_unit_duration = 10s;

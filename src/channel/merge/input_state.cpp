@@ -44,6 +44,7 @@ void InputState::apply_record(const UnitRecord& record) {
     return;
   }
   suspension_reason.clear();
+  pause = {};
   source.next_sequence = unit.sequence + 1;
   source.has_session_unit = true;
   source.last_timestamp = unit.timestamp;

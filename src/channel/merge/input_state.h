@@ -39,6 +39,8 @@ struct InputState {
   bool is_interrupted = false;
   /// Empty unless the channel is suspended, or has ended in a suspension.
   std::string suspension_reason;
+  /// The latest one since the last unit.
+  PauseRecord pause;
 
   void apply_record(const SessionRecord& record);
   void apply_record(const TimestampOffsetRecord& record);
@@ -47,6 +49,7 @@ struct InputState {
   void apply_record(const SuspensionRecord& record);
   void apply_record(const GapRecord& record);
   void apply_record(const EndRecord& record);
+  void apply_record(const PauseRecord& record) { pause = record; }
   void reject_units(Source source, RejectReason reason, uint64_t end_sequence);
 
   bool has_replaced_session(uint64_t id) const;

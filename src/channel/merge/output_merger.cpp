@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "channel/merge/bundle_size.h"
+
 namespace tracksplit {
 namespace {
 
@@ -102,7 +104,10 @@ void OutputMerger::release_bundles(const TrackBuffers& buffers, std::vector<Rele
         if (video.is_join_point) progress_.last_join_bundle = video.bundle;
         releases.emplace_back(std::move(video));
       }
-      releases.emplace_back(build_audio(buffers, output_index));
+      AudioRelease audio = build_audio(buffers, output_index);
+      if (may_exceed_bundle_size(audio.audio))
+        limit_bundle_size(audio.audio, build_video(buffers, audio.bundle).video);
+      releases.emplace_back(std::move(audio));
     }
   }
 

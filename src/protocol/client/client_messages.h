@@ -72,6 +72,8 @@ enum class RejectReason : uint8_t {
   keyframe_interval_too_long = 4,
   /// See ChannelSuspension.
   suspended = 5,
+  /// The audio around the packet's timestamp would not fit into one bundle.
+  audio_too_large = 6,
 };
 
 /// Units in [first_sequence, end_sequence) that are not acknowledged and never appear in an output.

@@ -113,6 +113,13 @@ struct MovePublisher {
   std::string address;
 };
 
+/// From a replica of `channel`, once a later incarnation continues its timeline.
+struct ReportTimelineEnd {
+  static constexpr MessageType type = 240;
+  ChannelId channel = ChannelId::none;
+  TimelineEnd end;
+};
+
 enum class AdminAction : uint8_t {
   create_channel,
   stop_channel,

@@ -2,6 +2,8 @@
 
 // The cluster directory: the desired state that the coordinator publishes and the other roles act on.
 
+#include <algorithm>
+
 #include "base/core/channel_config.h"
 #include "base/core/parameter_change.h"
 #include "protocol/peer/disk_load.h"
@@ -68,6 +70,31 @@ enum class ChannelState : uint8_t {
   ended,
 };
 
+/// How far a log has come, which the next incarnation of its timeline must not go back on.
+struct TimelineEnd {
+  static constexpr size_t base_field_count = 2;
+  PerSource<std::optional<SourceTime>> last_timestamps;
+  /// The latest sessions that another one has taken over from.
+  std::vector<uint64_t> replaced_session_ids;
+
+  void add_replaced_session(uint64_t id) {
+    constexpr size_t max_session_count = 32;
+    if (id == 0 || has_replaced_session(id)) return;
+    if (replaced_session_ids.size() >= max_session_count)
+      replaced_session_ids.erase(replaced_session_ids.begin());
+    replaced_session_ids.push_back(id);
+  }
+  bool has_replaced_session(uint64_t id) const {
+    return std::ranges::find(replaced_session_ids, id) != replaced_session_ids.end();
+  }
+  void merge_from(const TimelineEnd& other) {
+    for (const Source source : all_sources)
+      last_timestamps[source] = std::max(last_timestamps[source], other.last_timestamps[source]);
+    for (const uint64_t id : other.replaced_session_ids) add_replaced_session(id);
+  }
+  bool operator==(const TimelineEnd&) const = default;
+};
+
 struct ChannelEntry {
   static constexpr size_t base_field_count = 8;
   ChannelId id = ChannelId::none;
@@ -122,6 +149,10 @@ struct ChannelEntry {
   bool is_ended_by_operator = false;
   /// Increases with each `channel create`, which restarts the leader's publisher_timeout.
   uint32_t hold_version = 0;
+  /// What the replicas of the earlier incarnations have reported, and the sessions before `session_id`.
+  TimelineEnd previous_end;
+  /// The predecessor, while it may hold a takeover that neither its leader nor a replica has reported.
+  ChannelId unconfirmed_predecessor = ChannelId::none;
 
   /// Whether a viewer of `earlier`, an incarnation of the same name, can move here without a step back in
   /// time.

@@ -129,12 +129,22 @@ struct SuspensionRecord {
   std::string reason;
 };
 
+/// Lets the next leader continue the timeouts of a stream that has paused. It has no effect on the output.
+struct PauseRecord {
+  static constexpr size_t base_field_count = 2;
+  /// For how long leaders have had no unit, and no publisher.
+  Duration idle_time{};
+  Duration absence_time{};
+
+  bool operator==(const PauseRecord&) const = default;
+};
+
 /// The order of alternatives is part of the stored format: add new ones at the end. A record of a later
 /// release is stored and replicated, and has no effect.
 using Record =
     std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord, TimestampOffsetRecord,
                  UnitRecord, RejectionRecord, GapRecord, GrantRecord, DecisionRecord, EndRecord,
-                 BarrierRecord, UnknownAlternative, CandidateRecord, SuspensionRecord>;
+                 BarrierRecord, UnknownAlternative, CandidateRecord, SuspensionRecord, PauseRecord>;
 
 struct LogEntry {
   Term term{};

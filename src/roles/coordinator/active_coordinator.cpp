@@ -8,6 +8,7 @@
 #include "roles/coordinator/admission/reservation_change.h"
 #include "roles/coordinator/channels/access_control.h"
 #include "roles/coordinator/channels/quorum_loss.h"
+#include "roles/coordinator/channels/timeline_handover.h"
 #include "roles/coordinator/metadata/stored_directory.h"
 #include "roles/coordinator/nodes/node_health.h"
 #include "roles/coordinator/placement/evacuation.h"
@@ -151,7 +152,7 @@ void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
   const auto subscriber = publisher_.get_subscribers().find(link_id);
   if (subscriber == publisher_.get_subscribers().end()) return;
   const NodeId node = subscriber->second.node;
-  dispatch_frame<OpenChannel, ReportChannel, ReportLoad, ReportActivity>(
+  dispatch_frame<OpenChannel, ReportChannel, ReportTimelineEnd, ReportLoad, ReportActivity>(
       frame, [&](const auto& message) { handle_message(link_id, node, message); });
 }
 
@@ -222,6 +223,10 @@ void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportChannel&
   lifecycle_->handle_report(report);
   parameter_changes_.handle_report(report);
   if (state_.get_view().find_channel(report.channel) != nullptr) mover_.handle_report(node, report);
+}
+
+void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportTimelineEnd& message) {
+  record_timeline_end(state_, node, message.channel, message.end);
 }
 
 void ActiveCoordinator::handle_message(LinkId link_id, NodeId node, const ReportLoad& message) {

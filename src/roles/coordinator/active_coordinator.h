@@ -46,6 +46,7 @@ class ActiveCoordinator {
   void disconnect_all();
   void handle_message(LinkId link, NodeId node, const OpenChannel& message);
   void handle_message(LinkId link, NodeId node, const ReportChannel& message);
+  void handle_message(LinkId link, NodeId node, const ReportTimelineEnd& message);
   void handle_message(LinkId link, NodeId node, const ReportLoad& message);
   void handle_message(LinkId /*link*/, NodeId node, const ReportActivity& message) {
     monitor_.add_report(node, message);

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "base/core/reservation.h"
+#include "roles/ingest/validation.h"
+
 namespace tracksplit {
 
 // A takeover is final for the session that it replaces, so the connection must first stay open for a moment:
@@ -42,16 +45,28 @@ std::optional<std::string> ChannelResolver::find_redirect_reason() const {
       get_state_age() >= timing.heartbeat_interval && !context_.directory.is_coordinator_responsive()) {
     return "this ingest cannot ask a coordinator for the channel's next incarnation";
   }
+  // The request was authorized without the channel's settings, so the publisher must repeat it.
+  if (state_ == State::awaiting_admission && !context_.directory.is_coordinator_reachable() &&
+      find_live_channel())
+    return "this ingest has only now received the channel's configuration";
   return std::nullopt;
 }
 
-void ChannelResolver::resolve_name() {
-  // A live channel needs no admission, so its publisher can be replaced while no coordinator is reachable.
+// A live channel needs no admission, so its publisher can be replaced while no coordinator is reachable.
+std::optional<ChannelId> ChannelResolver::find_live_channel() const {
   const ChannelEntry* entry = context_.directory.find_channel_by_name(request_.channel.name);
-  if (entry != nullptr && entry->state == ChannelState::live && entry->id > lost_incarnation_ &&
-      entry->config && entry->config->request == request_.channel) {
-    return handlers_.on_result(entry->id);
-  }
+  if (entry == nullptr || entry->state != ChannelState::live || entry->id <= lost_incarnation_ ||
+      !entry->config)
+    return std::nullopt;
+  const ChannelRequest& reserved = entry->config->request;
+  // The connection refuses an invalid takeover, which must not raise the reservation first.
+  if (combine_reservations(reserved, request_.channel) != reserved && !validate_takeover(request_, reserved))
+    return std::nullopt;
+  return entry->id;
+}
+
+void ChannelResolver::resolve_name() {
+  if (const std::optional<ChannelId> channel = find_live_channel()) return handlers_.on_result(*channel);
   set_state(State::awaiting_admission);
   context_.directory.open_channel(request_.channel, {lost_incarnation_},
                                   lifetime_.guard_callback(handlers_.on_result));

@@ -39,6 +39,8 @@ class ChannelResolver {
     awaiting_admission,
   };
 
+  /// Returns the live incarnation, unless the request needs a coordinator.
+  std::optional<ChannelId> find_live_channel() const;
   void resolve_name();
   void resolve_resumed_incarnation();
   void set_state(State state);

@@ -56,7 +56,7 @@ class Ingest::Impl {
                      .client_address = client_address_,
                      .max_item_count = options_.max_connection_count},
                     {.on_node_change = [this](NodeId id) { handle_node_change(id); },
-                     .on_channel_change = [this](ChannelId id) { leaders_.handle_channel_change(id); },
+                     .on_channel_change = [this](ChannelId id) { handle_channel_change(id); },
                      .get_load = [this] { return measure_load(); },
                      .on_publisher_move = [this](ChannelId id,
                                                  const std::string& address) { move_publisher(id, address); },
@@ -143,6 +143,11 @@ class Ingest::Impl {
     switch_schedule_.handle_node_change();
     // An operator can also drain this node through the coordinator.
     if (id == context_.directory.get_self_id() && is_draining()) drain_publishers();
+  }
+
+  void handle_channel_change(ChannelId id) {
+    leaders_.handle_channel_change(id);
+    if (context_.directory.find_channel(id) == nullptr) context_.rates_by_channel.erase(id);
   }
 
   void handle_link_frame(Link& link, const Frame& frame) {

@@ -6,6 +6,7 @@
 #include "adapters/directory/leader_tracker.h"
 #include "roles/ingest/ingest_options.h"
 #include "roles/ingest/overload_control.h"
+#include "roles/ingest/rate_enforcer.h"
 #include "roles/ingest/reference_forwarder.h"
 #include "roles/ingest/refusal_counter.h"
 
@@ -44,6 +45,8 @@ struct IngestContext {
   RefusalCounter refusals;
   std::set<std::pair<ChannelId, ConnectionId>> connections_by_channel;
   ReferenceForwarder references{runtime, directory, leaders, options.links};
+  /// Of each live channel's latest closed connection, so that a reconnect does not restart the measurement.
+  std::map<ChannelId, RateEnforcer> rates_by_channel;
   /// When should_refuse_resumption last returned true for each channel.
   std::map<ChannelId, Instant> refused_resumptions;
 

@@ -166,7 +166,7 @@ void PublisherConnection::attach_channel(ChannelId channel) {
   TRACKSPLIT_CHECK(!stream_ && !is_closed());
   const ChannelEntry* entry = context_.directory.find_channel(channel);
   if (entry != nullptr && entry->config) {
-    std::optional<Error> error = validate_takeover(request_.channel, entry->config->request);
+    std::optional<Error> error = validate_takeover(request_, entry->config->request);
     if (!error) error = access_.check_settings(request_.channel, *entry->config);
     if (error) {
       context_.refusals.add_refusal(request_.channel.name, RefusalCause::conflicting_settings);
@@ -183,6 +183,8 @@ void PublisherConnection::attach_channel(ChannelId channel) {
 
 void PublisherConnection::detach_channel() {
   if (!stream_) return;
+  if (state_ == State::accepted && context_.directory.find_channel(stream_->get_key().channel) != nullptr)
+    context_.rates_by_channel[stream_->get_key().channel] = rates_;
   stream_->close(true);
   const size_t erased_count = context_.connections_by_channel.erase({stream_->get_key().channel, id_});
   TRACKSPLIT_CHECK(erased_count == 1);
@@ -236,6 +238,9 @@ void PublisherConnection::handle_message(const InputProgress& message) {
     return handle_channel_end({});
   } else {
     set_state(State::accepted);
+    if (const auto earlier = context_.rates_by_channel.find(message.stream.channel);
+        earlier != context_.rates_by_channel.end())
+      rates_.continue_from(earlier->second);
     references_ = context_.references.get_references(request_.channel.name, message.stream.channel,
                                                      request_.session.id);
     send(PublishAccepted{message.stream.channel, progress});

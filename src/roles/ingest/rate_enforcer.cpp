@@ -53,6 +53,12 @@ void RateEnforcer::set_reserved_rates(const PerSource<SourceRate>& reserved) {
   reserved_ = reserved;
 }
 
+void RateEnforcer::continue_from(const RateEnforcer& earlier) {
+  *this = earlier;
+  // The source time in between may have gone through another ingest, so it earns no credit.
+  for (const Source source : all_sources) meters_[source].last_timestamp.reset();
+}
+
 void RateEnforcer::add_unit(const Unit& unit, Instant now) {
   SourceMeters& meters = meters_[unit.source];
   const SourceRate& rate = reserved_[unit.source];

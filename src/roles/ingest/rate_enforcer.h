@@ -8,6 +8,8 @@ namespace tracksplit {
 class RateEnforcer {
  public:
   void set_reserved_rates(const PerSource<SourceRate>& reserved);
+  /// Continues the measurement of an `earlier` connection to the same channel.
+  void continue_from(const RateEnforcer& earlier);
   void add_unit(const Unit& unit, Instant now);
 
   /// Returns the rates that the channel needs if, by its timestamps, it has exceeded the reserved ones. They

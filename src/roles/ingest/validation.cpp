@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/core/checksum.h"
+#include "base/core/reservation.h"
 
 namespace tracksplit {
 namespace {
@@ -35,6 +36,7 @@ std::optional<Error> validate_request(const PublishRequest& request) {
   constexpr ErrorCode code = ErrorCode::invalid_request;
   const PublisherSession& session = request.session;
   if (request.channel.name.empty()) return make_error(code, "channel.name is empty");
+  if (const auto cause = describe_invalid_rates(request.channel.rates)) return make_error(code, "{}", *cause);
   if (session.id == 0) return make_error(code, "session.id is 0: expected a random nonzero value");
   if (session.resumed_incarnation != ChannelId::none && request.lost_incarnation != ChannelId::none) {
     return make_error(code, "session.resumed_incarnation={} and lost_incarnation={} are both set",
@@ -51,11 +53,20 @@ std::optional<Error> validate_request(const PublishRequest& request) {
   return std::nullopt;
 }
 
-std::optional<Error> validate_takeover(const ChannelRequest& request, const ChannelRequest& live_request) {
+std::optional<Error> validate_takeover(const PublishRequest& request, const ChannelRequest& live_request) {
   constexpr ErrorCode code = ErrorCode::invalid_request;
-  if (request.format != live_request.format) {
+  const bool is_new_session =
+      request.session.resumed_incarnation == ChannelId::none && request.lost_incarnation == ChannelId::none;
+  for (const Source source : all_sources) {
+    if (is_new_session && request.channel.rates[source].is_present() &&
+        !live_request.rates[source].is_present()) {
+      return make_error(code, "the request declares {}, which the live channel lacks; end its stream first",
+                        source == Source::video ? "video" : "audio");
+    }
+  }
+  if (request.channel.format != live_request.format) {
     return make_error(code, "format={} cannot take over the live channel, which has format={}",
-                      to_integer(request.format), to_integer(live_request.format));
+                      to_integer(request.channel.format), to_integer(live_request.format));
   }
   return std::nullopt;
 }

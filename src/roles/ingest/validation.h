@@ -6,11 +6,11 @@
 
 namespace tracksplit {
 
-/// Checks what the ingest itself relies on; the coordinator checks the channel's rates and languages.
+/// Checks what the ingest itself relies on; the coordinator checks the channel's settings.
 std::optional<Error> validate_request(const PublishRequest& request);
 
 /// Checks that `request` fits the live channel that was admitted for `live_request`.
-std::optional<Error> validate_takeover(const ChannelRequest& request, const ChannelRequest& live_request);
+std::optional<Error> validate_takeover(const PublishRequest& request, const ChannelRequest& live_request);
 
 /// Checks the units of one connection.
 class UnitValidator {

@@ -80,14 +80,8 @@ void HostedChannel::continue_rebuild() {
     // After a restart, each edge's subscription would otherwise read the same entries from disk again.
     if (rebuild_ != nullptr) rebuild_->fill_cache(driver_.get_log());
   }
-  auto status = LogReplay::Status::failed;
-  if (rebuild_ != nullptr) {
-    std::vector<Release> releases;
-    do {
-      status = rebuild_->replay_through(log.get_last_index(), releases);
-      releases.clear();
-    } while (status == LogReplay::Status::in_progress && !rebuild_->is_reading());
-  }
+  const LogReplay::Status status =
+      rebuild_ != nullptr ? rebuild_->replay_available(log.get_last_index()) : LogReplay::Status::failed;
 
   if (status == LogReplay::Status::failed) {
     spdlog::error("cannot read the log of channel_id={}; resigning term={}", to_integer(get_id()), led_term_);
@@ -131,6 +125,8 @@ HostedChannel::FlushResult HostedChannel::flush() {
     if (!report_ || !report_->is_started) report_to_coordinator();
   }
   is_last_copy_&& leader_ == nullptr ? publish_last_copy() : last_copy_.reset();
+  timeline_reporter_.update_report(driver_.get_log(), directory_,
+                                   replica_context_.runtime.get_observed_time(), handlers_.request_flush);
   if (replica_.has_live_leader() && !replica_.is_recovering()) {
     // An overloaded merger cannot afford to tick its suspended and ended channels as often.
     const bool is_idle = leader_ != nullptr && (leader_->is_finished() ||

@@ -4,6 +4,7 @@
 #include "roles/merger/last_copy_reader.h"
 #include "roles/merger/orphan_reporter.h"
 #include "roles/merger/replica_driver.h"
+#include "roles/merger/timeline_reporter.h"
 
 namespace tracksplit {
 
@@ -34,6 +35,8 @@ class HostedChannel {
   bool needs_repair() const;
 
   void update_entry(const ChannelEntry& entry);
+  /// A later incarnation continues this one's timeline.
+  void handle_successor() { timeline_reporter_.start_reporting(); }
   /// `entry` does not list this node. Returns false if it may predate the placement that did.
   bool is_removed_by(const ChannelEntry& entry) const {
     return entry.placement_version > replica_.get_log().get_state().created_placement_version &&
@@ -94,6 +97,7 @@ class HostedChannel {
   bool is_stopping_ = false;
   bool is_last_copy_ = false;
   OrphanReporter orphan_reporter_;
+  TimelineReporter timeline_reporter_;
 
   Term led_term_{};
   std::unique_ptr<LogReplay> rebuild_;

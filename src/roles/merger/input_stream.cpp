@@ -30,6 +30,10 @@ constexpr Duration overlap_timeout = silence_timeout / 2;
 
 Source get_other_source(Source source) { return source == Source::video ? Source::audio : Source::video; }
 
+bool continues_jump(SourceTime jump_timestamp, SourceTime timestamp) {
+  return timestamp >= jump_timestamp && timestamp - jump_timestamp <= max_timestamp_step;
+}
+
 SourceTime find_reservation_end(SourceTime timestamp) {
   return SourceTime((timestamp.time_since_epoch() / timeline_reservation + 1) * timeline_reservation);
 }
@@ -43,9 +47,9 @@ InputStream::InputStream(Runtime& runtime, ChannelId channel, const MergeState& 
       state_(state),
       input_(state.get_input()),
       append_(std::move(append)),
-      last_unit_time_(runtime.now()),
-      last_publisher_time_(runtime.get_observed_time()),
-      takeover_(last_publisher_time_) {
+      last_unit_time_(runtime.now() - input_.pause.idle_time),
+      pause_timer_(input_.pause, runtime.get_observed_time()),
+      takeover_(runtime.get_observed_time()) {
   for (const Source source : all_sources) activity_[source].pacer = BacklogPacer(state.get_config(), source);
 }
 
@@ -77,6 +81,8 @@ void InputStream::handle_message(Link& link, const OpenInput& message) {
     return refuse(ErrorCode::incarnation_lost, "the incarnation has lost its quorum");
   if (input_.is_ended && !has_unit() && session.resumed_incarnation == channel_)
     return refuse(ErrorCode::incarnation_lost, "the incarnation ended before its first unit");
+  if (is_replaced_in_predecessor(session.id))
+    return refuse(ErrorCode::replaced, "another publisher has taken the channel over");
   if (session.id == input_.session_id) {
     if (session.attempt < highest_attempt_)
       return refuse(ErrorCode::replaced, "the session has a newer connection");
@@ -132,7 +138,8 @@ void InputStream::handle_message(Link& link, const OpenInput& message) {
       .link = &link,
       .stream = message.stream,
       .is_backup = message.is_backup,
-      .requested_offset = find_requested_offset(message),
+      .requested_offset =
+          std::clamp(session.timestamp_offset, -max_timestamp_magnitude, max_timestamp_magnitude),
       .reference_deadline = runtime_.now() + (message.has_timestamp_offset ? reference_timeout : 0us),
       .next_sequence = {input_.sources.video.next_sequence, input_.sources.audio.next_sequence}});
   if (previous) {
@@ -142,16 +149,6 @@ void InputStream::handle_message(Link& link, const OpenInput& message) {
     publisher_->waiting_suspensions = std::move(previous->waiting_suspensions);
   }
   queue_progress();
-}
-
-std::optional<Duration> InputStream::find_requested_offset(const OpenInput& message) const {
-  // Only the timeline's latest session keeps its offset. That of a replaced session would move time
-  // backwards.
-  if (timeline_.floor) {
-    return message.session.id == timeline_.session_id ? std::optional(timeline_.timestamp_offset)
-                                                      : std::nullopt;
-  }
-  return std::clamp(message.session.timestamp_offset, -max_timestamp_magnitude, max_timestamp_magnitude);
 }
 
 void InputStream::handle_message(Link& /*link*/, const ReferenceFrame& message) {
@@ -222,7 +219,7 @@ void InputStream::close_all(const Link& link) {
 }
 
 void InputStream::admit_units() {
-  if (!publisher_ || input_.is_ended) return;
+  if (!publisher_ || input_.is_ended || awaits_session_confirmation()) return;
   const LogIndex next_index = state_.get_next_index();
   auto& units = publisher_->waiting_units;
   const auto is_due = [&](const Unit& unit) {
@@ -232,7 +229,7 @@ void InputStream::admit_units() {
         buffers.get_units()[unit.source].get_end() - buffers.get_min_watermark(unit.source));
   };
   log_due_suspensions();
-  while (!units.empty() && log_references(units.front()) && is_due(units.front())) {
+  while (!units.empty() && log_references(units.front()) && check_inherited_jump() && is_due(units.front())) {
     takeover_.record_unit(units.front(), runtime_.get_observed_time());
     if (!admit_unit(std::move(units.front()))) return;
     units.pop_front();
@@ -256,10 +253,19 @@ bool InputStream::is_successor_waiting() const {
          runtime_.get_observed_time() - *last_backup_request_time_ < TakeoverPolicy::timeout;
 }
 
+bool InputStream::awaits_session_confirmation() const {
+  return !timeline_.is_session_confirmed && !input_.has_session_offset &&
+         runtime_.now() < publisher_->reference_deadline;
+}
+
 void InputStream::log_timestamp_offset(const Unit& first_unit) {
   if (input_.has_session_offset) return;
-  const Duration offset =
-      publisher_->requested_offset ? *publisher_->requested_offset : *timeline_.floor - first_unit.timestamp;
+  Duration offset = publisher_->requested_offset;
+  if (timeline_.floor) {
+    // Only the timeline's latest session keeps its offset. That of a replaced one would move time backwards.
+    const bool is_latest = input_.session_id == timeline_.session_id && timeline_.is_session_confirmed;
+    offset = is_latest ? timeline_.timestamp_offset : *timeline_.floor - first_unit.timestamp;
+  }
   append_(TimestampOffsetRecord{choose_timestamp_offset(input_, first_unit, offset)});
 }
 
@@ -279,30 +285,55 @@ bool InputStream::log_references(const Unit& unit) {
   return true;
 }
 
+Duration InputStream::get_tolerated_step() const {
+  return max_timestamp_step + (runtime_.now() - last_unit_time_);
+}
+
+bool InputStream::check_inherited_jump() {
+  if (has_logged_unit_ || !input_.has_session_offset) return true;
+  const auto& units = publisher_->waiting_units;
+  Unit unit = units.front();
+  unit.timestamp += input_.timestamp_offset;
+  if (find_reject_reason(input_, unit, get_tolerated_step()) != RejectReason::timestamp_jump) return true;
+  for (uint64_t index = units.get_first() + 1; index < units.get_end(); ++index) {
+    if (units[index].source != unit.source) continue;
+    if (continues_jump(units.front().timestamp, units[index].timestamp))
+      activity_[unit.source].jump_timestamp = unit.timestamp;
+    return true;
+  }
+  if (!jump_confirmation_deadline_) jump_confirmation_deadline_ = runtime_.now() + silence_timeout;
+  return publisher_->is_ending || runtime_.now() >= *jump_confirmation_deadline_;
+}
+
+bool InputStream::check_timestamp_order(const Unit& unit) {
+  const SourceState& state = input_.sources[unit.source];
+  // An earlier session of this log only makes the unit late.
+  if (state.last_timestamp && !state.has_session_unit) return true;
+  const std::optional<SourceTime> previous =
+      state.last_timestamp ? state.last_timestamp : timeline_.previous_end.last_timestamps[unit.source];
+  if (unit.timestamp > previous) return true;
+  const auto to_published = [&](SourceTime time) {
+    return (time - input_.timestamp_offset).time_since_epoch().count();
+  };
+  disconnect_ingest(ErrorCode::timestamp_regression,
+                    fmt::format("timestamp_us={} of sequence={} is not after the previous timestamp_us={}",
+                                to_published(unit.timestamp), unit.sequence, to_published(*previous)));
+  return false;
+}
+
 bool InputStream::admit_unit(Unit unit) {
   log_timestamp_offset(unit);
   unit.timestamp += input_.timestamp_offset;
+  if (!check_timestamp_order(unit)) return false;
   const Source source = unit.source;
   const SourceTime timestamp = unit.timestamp;
-  if (const SourceState& state = input_.sources[source];
-      state.has_session_unit && timestamp <= state.last_timestamp) {
-    const auto to_published = [&](SourceTime time) {
-      return (time - input_.timestamp_offset).time_since_epoch().count();
-    };
-    disconnect_ingest(
-        ErrorCode::timestamp_regression,
-        fmt::format("timestamp_us={} of sequence={} is not after the previous timestamp_us={}",
-                    to_published(timestamp), unit.sequence, to_published(*state.last_timestamp)));
-    return false;
-  }
 
   // A second unit that continues from a rejected jump shows that the source's timeline really has moved.
   SourceActivity& activity = activity_[source];
   const auto jump = std::exchange(activity.jump_timestamp, std::nullopt);
-  const bool confirms_jump = jump && timestamp > *jump && timestamp - *jump <= max_timestamp_step;
+  const bool confirms_jump = jump && continues_jump(*jump, timestamp);
   const Instant now = runtime_.now();
-  const Duration tolerated_step =
-      confirms_jump ? Duration::max() : max_timestamp_step + (now - last_unit_time_);
+  const Duration tolerated_step = confirms_jump ? Duration::max() : get_tolerated_step();
   const Duration elapsed = now - std::exchange(activity.last_arrival_time, now);
   activity.silence = 0us;
 
@@ -311,8 +342,10 @@ bool InputStream::admit_unit(Unit unit) {
     reason = RejectReason::timestamp_jump;
     unreserved_timestamp_ = timestamp;
   }
+  if (!reason && source == Source::audio && exceeds_bundle_audio(state_.get_buffers().get_units(), unit))
+    reason = RejectReason::audio_too_large;
   if (reason) {
-    if (reason == RejectReason::timestamp_jump) activity.jump_timestamp = timestamp;
+    if (confirms_jump || reason == RejectReason::timestamp_jump) activity.jump_timestamp = timestamp;
     append_(RejectionRecord{source, *reason});
     // No earlier frame can follow, so audio need not wait for the next keyframe.
     const std::optional<SourceTime> audio_timestamp = input_.sources.audio.last_timestamp;
@@ -323,6 +356,8 @@ bool InputStream::admit_unit(Unit unit) {
     return true;
   }
   last_unit_time_ = now;
+  has_logged_unit_ = true;
+  pause_timer_.record_unit();
   append_(UnitRecord{state_.get_buffers().get_units()[source].get_end(), std::move(unit)});
   log_gap_of_other_source(source, timestamp, elapsed);
   return true;
@@ -386,19 +421,29 @@ std::optional<InputSuspension> InputStream::describe_suspension() const {
 void InputStream::handle_tick() {
   if (previous_ && (!publisher_ || runtime_.now() >= previous_->deadline)) close_previous_stream();
   const Instant now = runtime_.get_observed_time();
-  if (publisher_) last_publisher_time_ = now;
   // A suspended session has not stopped, so no backup replaces it.
-  if (publisher_ && !input_.suspension_reason.empty()) takeover_ = TakeoverPolicy(now);
-  const Duration timeout =
-      has_unit() || timeline_.expects_publisher ? publisher_timeout : first_publisher_timeout;
-  if (now - last_publisher_time_ > timeout) end_stream();
-  if (!input_.is_ended && runtime_.now() - last_unit_time_ > idle_publisher_timeout) {
+  const bool is_suspended = publisher_ && !input_.suspension_reason.empty();
+  if (is_suspended) takeover_ = TakeoverPolicy(now);
+  if (input_.is_ended) return;
+
+  // While logged units await their commit, the next ones may wait in the ingest.
+  const bool is_input_waiting = publisher_ && (!publisher_->waiting_units.empty() ||
+                                               (has_logged_unit_ && !publisher_->uncommitted.empty()));
+  pause_timer_.advance_time(now, has_publisher(), is_input_waiting);
+  const PauseRecord pause = pause_timer_.get_pause();
+  const bool is_under_way = has_unit() || timeline_.expects_publisher;
+  if (pause.absence_time > (is_under_way ? publisher_timeout : first_publisher_timeout)) return end_stream();
+  if (pause.idle_time > idle_publisher_timeout) {
     end_cause_ = {
         .code = ErrorCode::channel_ended,
         .message = fmt::format("the channel has had no unit for {} s", idle_publisher_timeout / 1s)};
-    end_stream();
+    return end_stream();
   }
-  if (!input_.is_ended && runtime_.now() - last_unit_time_ > publisher_timeout) log_gaps_after_last_units();
+  if (pause.idle_time > publisher_timeout) log_gaps_after_last_units();
+  // Each record would cost the overloaded mergers of a suspended channel a commit.
+  if (is_under_way && (!is_suspended || input_.pause.absence_time > 0us) &&
+      pause_timer_.is_record_due(input_.pause))
+    append_(pause);
 }
 
 void InputStream::log_gaps_after_last_units() {
@@ -426,7 +471,11 @@ void InputStream::follow_entry(const ChannelEntry& entry) {
                .floor = entry.timeline_floor,
                .limit = entry.timeline_limit,
                .session_id = entry.session_id,
-               .timestamp_offset = entry.timestamp_offset};
+               .timestamp_offset = entry.timestamp_offset,
+               .is_session_confirmed = entry.unconfirmed_predecessor == ChannelId::none,
+               .previous_end = entry.previous_end};
+  if (is_replaced_in_predecessor(input_.session_id))
+    disconnect_ingest(ErrorCode::replaced, "another publisher has taken the channel over");
   if (!entry.shed_reason.empty())
     end_cause_ = {.code = ErrorCode::capacity_exhausted, .message = entry.shed_reason};
   for (const Source source : all_sources) activity_[source].pacer.set_rate(state_.get_config(), source);

@@ -6,6 +6,7 @@
 #include "protocol/peer/stream_messages.h"
 #include "protocol/stored/directory_entries.h"
 #include "roles/merger/backlog_pacer.h"
+#include "roles/merger/pause_timer.h"
 #include "roles/merger/takeover_policy.h"
 
 namespace tracksplit {
@@ -54,9 +55,9 @@ class InputStream {
     Link* link = nullptr;
     StreamKey stream;
     bool is_backup = false;
-    /// Empty if the session's first unit must start at the floor of the timeline.
-    std::optional<Duration> requested_offset;
-    /// Until then the session's first frame waits for its references.
+    /// Applies only to a timeline without a floor.
+    Duration requested_offset{};
+    /// Until then the session's first unit waits for its references and for Timeline::is_session_confirmed.
     Instant reference_deadline;
     PerSource<uint64_t> next_sequence;
     SlidingWindow<Unit> waiting_units;
@@ -77,6 +78,9 @@ class InputStream {
     std::optional<SourceTime> limit;
     uint64_t session_id = 0;
     Duration timestamp_offset{};
+    /// No later session than `session_id` has gone unreported.
+    bool is_session_confirmed = true;
+    TimelineEnd previous_end;
   };
   /// An earlier connection of the current session.
   struct PreviousStream {
@@ -89,7 +93,7 @@ class InputStream {
     /// How long the other source has been running without this one.
     Duration silence{};
     Instant last_arrival_time;
-    /// The timestamp of the previous unit, if that was rejected as a jump.
+    /// The timestamp of the previous unit, if that was part of a jump that no logged unit has made yet.
     std::optional<SourceTime> jump_timestamp;
   };
 
@@ -102,10 +106,18 @@ class InputStream {
   /// Among backups, the end of one session does not end the stream while another waits to continue it.
   bool is_successor_waiting() const;
   void close_previous_stream();
-  std::optional<Duration> find_requested_offset(const OpenInput& message) const;
+  bool is_replaced_in_predecessor(uint64_t session_id) const {
+    return !has_unit() && timeline_.previous_end.has_replaced_session(session_id);
+  }
+  bool awaits_session_confirmation() const;
+  /// Returns false if the first waiting unit must wait for the next one, which may confirm it as a jump.
+  bool check_inherited_jump();
+  Duration get_tolerated_step() const;
   /// Logs the references of an incarnation's first frame. Returns false if `unit` must wait for them.
   bool log_references(const Unit& unit);
   void log_timestamp_offset(const Unit& first_unit);
+  /// Disconnects the publisher and returns false if `unit` is not after the previous one of its session.
+  bool check_timestamp_order(const Unit& unit);
   /// Returns false if the unit ends the connection.
   bool admit_unit(Unit unit);
   void log_gap_of_other_source(Source source, SourceTime timestamp, Duration elapsed);
@@ -149,8 +161,11 @@ class InputStream {
   ReferenceFrames references_;
   PerSource<SourceActivity> activity_;
   Instant last_unit_time_;
+  /// Until then, it is unknown for how long the stream has paused without a leader.
+  bool has_logged_unit_ = false;
+  std::optional<Instant> jump_confirmation_deadline_;
   // The rest in observed time.
-  Instant last_publisher_time_;
+  PauseTimer pause_timer_;
   TakeoverPolicy takeover_;
   std::optional<Instant> last_backup_request_time_;
 };

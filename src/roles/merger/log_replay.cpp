@@ -33,6 +33,13 @@ std::unique_ptr<LogReplay> LogReplay::create(const StoredLog& log, std::span<con
       std::move(on_readable));
 }
 
+LogReplay::Status LogReplay::replay_available(LogIndex last_index) {
+  for (std::vector<Release> releases;; releases.clear()) {
+    const Status status = replay_through(last_index, releases);
+    if (status != Status::in_progress || is_reading_) return status;
+  }
+}
+
 bool LogReplay::needs_read(LogIndex last_index) const {
   const LogIndex index = state_.get_next_index();
   return index <= last_index && !is_reading_ && chunk_.count == 0 && !log_.is_cached(index);

@@ -21,6 +21,8 @@ class LogReplay {
 
   /// Applies one chunk of the entries up to `last_index`, or starts reading it.
   Status replay_through(LogIndex last_index, std::vector<Release>& releases);
+  /// Repeats replay_through, without keeping its releases, until it must wait for the disk.
+  Status replay_available(LogIndex last_index);
   /// Makes a complete replay leave the entries that it has read from disk in the cache of `log`.
   void fill_cache(ReplicaLog& log) {
     cached_log_ = &log;

@@ -157,6 +157,7 @@ class Merger::Impl {
       if (channel != nullptr && directory_.is_channel_removed(id)) channels_.remove_channel(id);
       return;
     }
+    if (entry->state <= ChannelState::live) notify_predecessors(*entry);
     const bool is_listed = contains_node(entry->replicas, self) || contains_node(entry->retiring, self);
     if (channel == nullptr) {
       if (!is_listed || !entry->config) return;
@@ -173,6 +174,16 @@ class Merger::Impl {
       channel->update_entry(*entry);
     } else if (channel->is_removed_by(*entry)) {
       channels_.remove_channel(id);
+    }
+  }
+
+  void notify_predecessors(const ChannelEntry& entry) {
+    auto& slots = channels_.get_slots();
+    for (auto item = slots.lower_bound(entry.timeline_start); item != slots.end() && item->first < entry.id;
+         ++item) {
+      if (item->second.channel.get_replica().get_log().get_config().request.name != entry.name) continue;
+      item->second.channel.handle_successor();
+      channels_.schedule_flush(item->second);
     }
   }
 

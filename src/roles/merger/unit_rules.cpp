@@ -59,4 +59,15 @@ std::optional<RejectReason> find_reject_reason(const InputState& input, const Un
   return std::nullopt;
 }
 
+bool exceeds_bundle_audio(const UnitWindows& units, const Unit& packet) {
+  size_t packet_count = 1;
+  size_t size = packet.payload.size();
+  for (Position position = units.audio.get_end(); position > units.audio.get_first(); ++packet_count) {
+    const Unit& earlier = units.audio[--position].unit;
+    if (earlier.timestamp + 2 * max_skew < packet.timestamp) break;
+    size += earlier.payload.size();
+  }
+  return packet_count > max_bundle_packet_count || size > max_bundle_audio_size;
+}
+
 }  // namespace tracksplit

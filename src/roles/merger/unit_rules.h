@@ -3,12 +3,13 @@
 // Which units a channel can accept. A unit that could not be output is rejected, never acknowledged.
 
 #include "channel/merge/input_state.h"
+#include "channel/merge/pairing.h"
 
 namespace tracksplit {
 
-/// Bounds a replay after a failure, and the bundle that starts a fallback span.
-inline constexpr uint32_t max_gop_frame_count = 1200;
-inline constexpr uint64_t max_gop_size = 48 * 1024 * 1024;
+/// Of the audio within 2 * max_skew, which one bundle can hold beside a whole group of pictures.
+inline constexpr size_t max_bundle_packet_count = 1024;
+inline constexpr size_t max_bundle_audio_size = 2 * max_payload_size;
 /// A timestamp further ahead of the channel than this, plus the real time without input, is a jump.
 inline constexpr Duration max_timestamp_step = 10s;
 
@@ -19,5 +20,8 @@ Duration choose_timestamp_offset(const InputState& input, const Unit& first_unit
 /// `unit` has the session's offset applied. `tolerated_step` is how far it may be ahead of the channel.
 std::optional<RejectReason> find_reject_reason(const InputState& input, const Unit& unit,
                                                Duration tolerated_step);
+
+/// True if the audio `packet` exceeds a limit together with the `units` that may share its bundle.
+bool exceeds_bundle_audio(const UnitWindows& units, const Unit& packet);
 
 }  // namespace tracksplit

@@ -61,6 +61,50 @@ TEST_F(IngestValidationTest, ExcessBytesWithoutCapacityAreRefusedAfterEarlierUni
   EXPECT_EQ(client.progress->next_sequence.video, state.logs.begin()->second.units.size());
 }
 
+TEST_F(IngestValidationTest, ExcessBytesAreMeasuredAcrossConnections) {
+  RawClient* client = &open_channel("news");
+  state.admission_refusal = {ErrorCode::capacity_exhausted, "merger disk exhausted", 5s};
+  for (uint64_t sequence = 0; !client->is_closed && sequence < 300; simulation.run_for(20ms)) {
+    client->connection->send(PublishUnit{make_unit(Source::video, sequence++, 60'000)});
+    if (sequence % 40 != 0) continue;
+    simulation.run_for(50ms);
+    client->connection.reset();
+    client = &connect_client();
+    client->connection->send(PublishRequest{
+        .channel = make_request(),
+        .session = {
+            .id = 7, .attempt = static_cast<uint32_t>(sequence), .resumed_incarnation = ChannelId{1}}});
+    ASSERT_TRUE(simulation.run_until([&] { return client->progress.has_value(); }, 1s));
+  }
+  expect_error(*client, ErrorCode::capacity_exhausted, "more than it reserved");
+}
+
+TEST_F(IngestValidationTest, TakeoverThatCannotPublishReplacesNobody) {
+  open_channel("news");
+  state.channels.at(ChannelId{1}).config.value().request.rates.audio = {};
+  const std::pair<PerSource<SourceRate>, const char*> cases[] = {
+      {make_request().rates, "declares audio, which the live channel lacks"},
+      {{}, "neither a video nor an audio rate"},
+      {{.video = {-40ms}, .audio = {20ms}}, "unit_interval_us=-40000"},
+      {{.video = {11s}}, "unit_interval_us=11000000"}};
+  for (const auto& [rates, text] : cases) {
+    const RawClient& client = connect_client();
+    client.connection->send(
+        PublishRequest{.channel = {.name = "news", .rates = rates}, .session = {.id = 8}});
+    expect_error(client, ErrorCode::invalid_request, text);
+  }
+  EXPECT_EQ(state.logs.at(ChannelId{1}).session_id, 7);
+}
+
+TEST_F(IngestValidationTest, TakeoverWithinTheReservationNeedsNoCoordinator) {
+  open_channel("news");
+  state.channels.at(ChannelId{1}).config.value().request.rates.video.kbps *= 2;
+  state.is_coordinator_reachable = false;
+  const RawClient& client = connect_client();
+  client.connection->send(PublishRequest{.channel = make_request(), .session = {.id = 8, .attempt = 2}});
+  EXPECT_TRUE(simulation.run_until([&] { return client.progress.has_value(); }, 1s));
+}
+
 TEST_F(IngestValidationTest, ExcessBytesAreSlowedWhileNoCoordinatorAnswers) {
   const RawClient& client = open_channel("news");
   state.admission_refusal = {ErrorCode::unavailable, "no coordinator", 200ms};

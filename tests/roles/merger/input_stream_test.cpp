@@ -107,6 +107,130 @@ TEST_F(InputStreamTest, NoTimestampPassesTheLimitInTheDirectory) {
   EXPECT_TRUE(send_packet(jump + 60ms));
 }
 
+/// A stream whose leader can be replaced.
+class PausedInputTest : public testing::Test {
+ protected:
+  PausedInputTest() { change_leader(); }
+
+  void change_leader(bool has_publisher = true) {
+    input.emplace(host, ChannelId{2}, log.state, [this](Record record) { log.append(std::move(record)); });
+    if (has_publisher) input->handle_message(link, OpenInput{.session = {.id = 1}});
+  }
+  void queue_unit(Source source, Duration timestamp, uint8_t flags = 0, size_t size = 0) {
+    input->handle_message(link, InputUnit{.unit = {.source = source,
+                                                   .flags = flags,
+                                                   .sequence = next_sequence[source]++,
+                                                   .timestamp = SourceTime(timestamp),
+                                                   .payload = payload.slice(0, size)}});
+  }
+  void send_frame(Duration timestamp, uint8_t flags = 0) {
+    queue_unit(Source::video, timestamp, flags);
+    tick_for(100ms);
+  }
+  void tick_for(Duration duration, bool can_admit = true) {
+    const PeriodicTimer timer(host, 50ms, [&] {
+      input->handle_tick();
+      if (can_admit) input->admit_units();
+      input->acknowledge_units(log.state.get_next_index());
+    });
+    simulation.run_for(duration);
+  }
+  const InputState& get_input() const { return log.state.get_input(); }
+
+  Simulation simulation;
+  SimulatedRuntime& host = simulation.add_host("merger");
+  Link link;
+  ChannelLogBuilder log;
+  std::optional<InputStream> input;
+  PerSource<uint64_t> next_sequence;
+  const Bytes payload = Bytes::allocate(max_payload_size);
+};
+
+TEST_F(PausedInputTest, VideoAloneRecoversFromAJumpAtTheNextKeyframe) {
+  send_frame(0s, unit_flags::keyframe);
+  for (int index = 0; index < 5; ++index)
+    send_frame(1h + 40ms * index, index % 4 == 0 ? unit_flags::keyframe : 0);
+  EXPECT_EQ(get_input().sources.video.last_timestamp, SourceTime(1h + 160ms));
+}
+
+TEST_F(PausedInputTest, PauseOfTheLeaderIsNoPauseOfThePublisher) {
+  send_frame(0s, unit_flags::keyframe);
+  host.pause();
+  simulation.run_for(305s);
+  host.resume();
+  tick_for(200ms);
+  queue_unit(Source::audio, 0s);
+  send_frame(33ms);
+  EXPECT_FALSE(get_input().is_ended);
+  EXPECT_TRUE(get_input().rejected.empty());
+}
+
+TEST_F(PausedInputTest, UnitsThatWaitForTheDiskAreNoPauseOfThePublisher) {
+  send_frame(0s, unit_flags::keyframe);
+  queue_unit(Source::audio, 0s);
+  tick_for(305s, /*can_admit=*/false);
+  tick_for(100ms);
+  EXPECT_FALSE(get_input().is_ended);
+  EXPECT_EQ(get_input().sources.audio.last_timestamp, SourceTime(0s));
+}
+
+TEST_F(PausedInputTest, NextLeaderContinuesThePublisherTimeout) {
+  send_frame(0s, unit_flags::keyframe);
+  input->close_all(link);
+  tick_for(45s);
+  change_leader(/*has_publisher=*/false);
+  tick_for(14s);
+  EXPECT_FALSE(get_input().is_ended);
+  tick_for(3s);
+  EXPECT_TRUE(get_input().is_ended);
+}
+
+TEST_F(PausedInputTest, ReturnOfThePublisherRestartsTheTimeoutForTheNextLeader) {
+  send_frame(0s, unit_flags::keyframe);
+  change_leader(/*has_publisher=*/false);
+  tick_for(45s);
+  change_leader();
+  tick_for(200ms);
+  change_leader(/*has_publisher=*/false);
+  tick_for(59s);
+  EXPECT_FALSE(get_input().is_ended);
+}
+
+TEST_F(PausedInputTest, NextLeaderCountsTheEarlierTimeWithoutInput) {
+  send_frame(0s, unit_flags::keyframe);
+  tick_for(20s);
+  change_leader();
+  send_frame(20s, unit_flags::keyframe);
+  EXPECT_EQ(get_input().sources.video.last_timestamp, SourceTime(20s));
+}
+
+TEST_F(PausedInputTest, PauseWithoutALeaderIsNoJump) {
+  send_frame(0s, unit_flags::keyframe);
+  simulation.run_for(40s);
+  change_leader();
+  send_frame(40s, unit_flags::keyframe);
+  send_frame(40s + 33ms);
+  EXPECT_TRUE(get_input().rejected.empty());
+  EXPECT_EQ(get_input().sources.video.last_timestamp, SourceTime(40s + 33ms));
+}
+
+TEST_F(PausedInputTest, NextLeaderRejectsAnIsolatedJump) {
+  send_frame(0s, unit_flags::keyframe);
+  change_leader();
+  send_frame(40s, unit_flags::keyframe);
+  send_frame(66ms, unit_flags::keyframe);
+  EXPECT_EQ(get_input().rejected,
+            (std::vector<RejectedRange>{{Source::video, RejectReason::timestamp_jump, 1, 2}}));
+}
+
+TEST_F(PausedInputTest, AudioThatExceedsOneBundleIsRejected) {
+  for (const Duration timestamp : {0ms, 2ms, 4ms, 6ms, 90ms})
+    queue_unit(Source::audio, timestamp, 0, max_payload_size);
+  tick_for(100ms);
+  EXPECT_EQ(get_input().rejected,
+            (std::vector<RejectedRange>{{Source::audio, RejectReason::audio_too_large, 2, 4}}));
+}
+
 TEST(InputStreamRateTest, SourceWithALowRateIsNotSilentBetweenItsUnits) {
   Simulation simulation;
   Link link;
@@ -202,13 +326,7 @@ TEST_F(ContinuationTest, RestartedEncoderTakesItOverOnceItHasAUnit) {
 /// Session 1 has published to the lost incarnation, up to the delta frame with sequence 89.
 class SuccessorTest : public InputStreamTest {
  protected:
-  SuccessorTest() {
-    input.follow_entry({.id = ChannelId{2},
-                        .timeline_start = ChannelId{1},
-                        .timeline_floor = SourceTime(1h),
-                        .session_id = 1,
-                        .timestamp_offset = 5s});
-  }
+  SuccessorTest() { input.follow_entry(entry); }
 
   static Unit make_frame(uint64_t sequence, uint8_t flags = 0) {
     return {.flags = flags,
@@ -225,6 +343,12 @@ class SuccessorTest : public InputStreamTest {
   std::optional<SourceTime> get_last_timestamp() const {
     return log.state.get_input().sources.video.last_timestamp;
   }
+
+  ChannelEntry entry{.id = ChannelId{2},
+                     .timeline_start = ChannelId{1},
+                     .timeline_floor = SourceTime(1h),
+                     .session_id = 1,
+                     .timestamp_offset = 5s};
 };
 
 TEST_F(SuccessorTest, DeltaFrameWaitsForItsReferencesWhichAreNeverDecided) {
@@ -252,6 +376,35 @@ TEST_F(SuccessorTest, ReferencesOfAnotherSessionAreNotUsed) {
   input.follow_entry({.id = ChannelId{2}, .timeline_start = ChannelId{1}, .session_id = 7});
   send_first_frame(7, 0);
   EXPECT_FALSE(get_last_timestamp());
+}
+
+TEST_F(SuccessorTest, ReferencesMayHaveTheSizeOfAGroupOfPictures) {
+  const Bytes payload = Bytes::allocate(max_payload_size);
+  for (uint64_t sequence = 79; sequence < 90; ++sequence) {
+    Unit frame = make_frame(sequence, sequence == 79 ? unit_flags::keyframe : 0);
+    frame.payload = payload;
+    input.handle_message(link, ReferenceFrame{.session_id = 1, .unit = frame});
+  }
+  send_first_frame(1, 0);
+  EXPECT_EQ(get_last_timestamp(), SourceTime(8600ms));
+}
+
+TEST_F(SuccessorTest, TimestampBeforeTheEndOfThePredecessorIsRefused) {
+  entry.previous_end.last_timestamps.video = SourceTime(8600ms);
+  input.follow_entry(entry);
+  send_first_frame(1, unit_flags::keyframe);
+  EXPECT_FALSE(get_last_timestamp());
+  EXPECT_FALSE(input.has_publisher());
+}
+
+TEST_F(SuccessorTest, UnconfirmedSessionStartsAtTheFloor) {
+  entry.unconfirmed_predecessor = ChannelId{1};
+  input.follow_entry(entry);
+  send_first_frame(1, unit_flags::keyframe);
+  EXPECT_FALSE(get_last_timestamp());
+  tick_for(400ms);
+  input.admit_units();
+  EXPECT_EQ(get_last_timestamp(), SourceTime(1h));
 }
 
 TEST_F(SuccessorTest, SessionThatWasTakenOverStartsAtTheFloor) {

@@ -10,6 +10,7 @@
 #include "roles/coordinator/channels/broadcast_config.h"
 #include "roles/coordinator/channels/parameter_changes.h"
 #include "roles/coordinator/channels/quorum_loss.h"
+#include "roles/coordinator/channels/timeline_handover.h"
 #include "roles/coordinator/placement/placement.h"
 
 namespace tracksplit {
@@ -90,7 +91,7 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
   const ChannelEntry& channel = *state_.get_view().find_channel(report.channel);
   const std::string name = channel.name;
   if (channel.state != ChannelState::starting) {
-    if (report.timeline_limit) extend_timeline(channel, report);
+    if (report.timeline_limit) extend_timeline(state_, channel, report);
     if (report.is_ended && channel.state != ChannelState::ended) {
       if (!report.end_reason.empty() && channel.shed_reason.empty())
         shed_channel(channel.id, report.end_reason);
@@ -116,14 +117,6 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
                                     "no processor accepts a track of the channel"));
   }
   admit_queued_starts();
-}
-
-void ChannelLifecycle::extend_timeline(ChannelEntry channel, const ChannelReport& report) {
-  if (report.timeline_limit <= channel.timeline_limit && report.session_id == channel.session_id) return;
-  channel.timeline_limit = std::max(channel.timeline_limit, report.timeline_limit);
-  channel.session_id = report.session_id;
-  channel.timestamp_offset = report.timestamp_offset;
-  state_.put_channel(std::move(channel));
 }
 
 // Withdraws a pending successor of `channel`, whose leader has reported and seems to have a quorum. The
@@ -313,13 +306,9 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
     if (node_id == start.ingest || is_processor(node.role)) state_.count_start(node_id);
   }
   if (predecessor != nullptr) {
-    channel.timeline_start = predecessor->timeline_start;
+    inherit_timeline(state_, channel, *predecessor);
     channel.follows_interruption = follows_interruption;
     channel.has_two_voters = channel.replicas.size() < replication_factor;
-    channel.timeline_floor = predecessor->timeline_limit;
-    if (channel.timeline_floor) channel.timeline_limit = *channel.timeline_floor + timeline_reservation;
-    channel.session_id = predecessor->session_id;
-    channel.timestamp_offset = predecessor->timestamp_offset;
   } else if (latest == nullptr && start.lost_incarnation != ChannelId::none) {
     channel.timeline_start = std::min(start.lost_incarnation, id);
   }

@@ -61,7 +61,6 @@ class ChannelLifecycle {
   void cancel_start(const std::string& name, const Error& error);
   /// The stream of `channel` has ended regularly, so a successor need not wait for its publisher.
   void end_broadcast(const ChannelEntry& channel);
-  void extend_timeline(ChannelEntry channel, const ChannelReport& report);
   /// Removes a starting channel. Nothing has been published to it, because no ingest has received its id.
   void withdraw_start(ChannelId id, std::string_view reason);
   void retry_start(ChannelId id, std::string_view reason);

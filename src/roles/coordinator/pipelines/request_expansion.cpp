@@ -6,28 +6,16 @@
 #include "roles/coordinator/pipelines/pipeline_validation.h"
 
 #include "base/core/output_delay.h"
+#include "base/core/reservation.h"
 
 namespace tracksplit {
 namespace {
 
 constexpr size_t max_channel_name_size = 128;
-constexpr Duration min_unit_interval = 2ms;
-constexpr PerSource<uint32_t> max_source_kbps{.video = 200'000, .audio = 10'000};
 constexpr Duration max_playout_delay = 30s;
 
 void validate_rates(const ChannelRequest& request) {
-  require_condition(request.rates.video.is_present() || request.rates.audio.is_present(),
-                    "the channel declares neither a video nor an audio rate");
-  for (const Source source : all_sources) {
-    const SourceRate& rate = request.rates[source];
-    const std::string_view name = source == Source::video ? "video" : "audio";
-    require_condition(rate.unit_interval == 0us || (rate.unit_interval >= min_unit_interval &&
-                                                    rate.unit_interval <= max_unit_duration),
-                      "{} unit_interval_us={} is neither 0 nor within {} to {}", name,
-                      rate.unit_interval.count(), min_unit_interval.count(), max_unit_duration.count());
-    require_condition(rate.kbps <= max_source_kbps[source], "{} kbps={} exceeds max_kbps={}", name, rate.kbps,
-                      max_source_kbps[source]);
-  }
+  if (const auto cause = describe_invalid_rates(request.rates)) throw std::invalid_argument(*cause);
   require_condition(request.playout_delay >= 0us && request.playout_delay <= max_playout_delay,
                     "playout_delay_ms={} is not within 0 to {}", request.playout_delay / 1ms,
                     max_playout_delay / 1ms);

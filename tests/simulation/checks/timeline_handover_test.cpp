@@ -1,0 +1,138 @@
+#include "base/core/checksum.h"
+#include "simulation/checks/scripted_run.h"
+
+namespace tracksplit {
+namespace {
+
+/// Publishes a second channel without the client library, so that it chooses each session's requests.
+class TimelineHandoverTest : public ScriptedRunTest {
+ protected:
+  /// One connection, which sends an audio packet on request.
+  struct Client {
+    std::unique_ptr<Connection> connection;
+    std::optional<PublishAccepted> accepted;
+    PublishProgress progress;
+    std::optional<ErrorCode> error;
+  };
+
+  TimelineHandoverTest() { plan.cluster.node_counts[Role::merger] = 5; }
+
+  Client& connect_client(const PublisherSession& session, ChannelId lost_incarnation = ChannelId::none) {
+    Client& client = clients.emplace_back(Client{get_workload().get_viewer_host().connect(
+        get_cluster().list_nodes(Role::ingest).front()->get_client_address())});
+    client.connection->set_handlers(
+        {.on_frame =
+             [&client](const Frame& frame) {
+               dispatch_frame<PublishAccepted>(frame,
+                                               [&](const auto& message) { client.accepted = message; });
+               dispatch_frame<PublishAck>(frame,
+                                          [&](const auto& message) { client.progress = message.progress; });
+               dispatch_frame<Error>(frame, [&](const Error& error) { client.error = error.code; });
+             },
+         .on_close = [](const std::string&) {}});
+    client.connection->send(PublishRequest{.channel = {.name = "talk", .rates = {.audio = {20ms, 16}}},
+                                           .session = session,
+                                           .lost_incarnation = lost_incarnation});
+    EXPECT_TRUE(run->get_simulation().run_until([&] { return client.accepted || client.error; }, 10s));
+    return client;
+  }
+
+  void send_packets(const Client& client, uint64_t first_sequence, Duration first_timestamp) {
+    for (uint64_t index = 0; index < packet_count; ++index, run_for(20ms)) {
+      client.connection->send(PublishUnit{{.source = Source::audio,
+                                           .sequence = first_sequence + index,
+                                           .timestamp = SourceTime(first_timestamp + 20ms * index),
+                                           .duration_us = 20'000,
+                                           .checksum = compute_checksum({})}});
+    }
+    run_for(200ms);
+  }
+
+  /// Session 1 publishes from timestamp 0, and then loses its connection.
+  void publish_first_session() {
+    start_run();
+    Client& client = connect_client({.id = 1});
+    incarnation = client.accepted.value().incarnation;
+    send_packets(client, 0, 0s);
+    client.connection.reset();
+  }
+
+  void kill_mergers(size_t count) {
+    const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
+    const std::vector<NodeId> replicas = directory.find_channel(incarnation)->replicas;
+    for (const NodeId id : std::span(replicas).first(count))
+      SimulatedCluster::kill_node(*get_cluster().find_node(id));
+  }
+
+  Client& continue_session(uint64_t id, Duration offset = 0s) {
+    return connect_client(
+        {.id = id, .attempt = 2, .first_sequence = {0, packet_count}, .timestamp_offset = offset},
+        incarnation);
+  }
+
+  /// Session 2 takes over while no coordinator runs, and then `merger_count` replicas fail.
+  void lose_unreported_takeover(size_t merger_count) {
+    publish_first_session();
+    SimulatedNode& coordinator = *get_cluster().list_nodes(Role::coordinator).front();
+    SimulatedCluster::kill_node(coordinator);
+    Client& second = connect_client({.id = 2});
+    send_packets(second, 0, 0s);
+    ASSERT_EQ(second.progress.next_sequence.audio, packet_count);
+    second.connection.reset();
+    kill_mergers(merger_count);
+    run_for(2s);
+    get_cluster().start_node(coordinator);
+    run_for(8s);
+  }
+
+  static constexpr uint64_t packet_count = 100;
+  ChannelId incarnation = ChannelId::none;
+  std::deque<Client> clients;
+};
+
+TEST_F(TimelineHandoverTest, SessionKeepsItsOffset) {
+  publish_first_session();
+  kill_mergers(2);
+  const Client& client = continue_session(1);
+  send_packets(client, packet_count, 2s);
+  EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
+  EXPECT_EQ(client.progress.timestamp_offset, 0s);
+}
+
+TEST_F(TimelineHandoverTest, SessionCannotGoBackInTime) {
+  publish_first_session();
+  kill_mergers(2);
+  const Client& client = continue_session(1);
+  send_packets(client, packet_count, 1980ms);
+  EXPECT_EQ(client.error, ErrorCode::timestamp_regression);
+  EXPECT_EQ(client.progress.next_sequence.audio, 0);
+}
+
+TEST_F(TimelineHandoverTest, ReplacedSessionDoesNotGetTheSuccessor) {
+  publish_first_session();
+  Client& second = connect_client({.id = 2});
+  send_packets(second, 0, 0s);
+  second.connection.reset();
+  kill_mergers(3);
+  EXPECT_EQ(continue_session(1).error, ErrorCode::replaced);
+  const Client& continued = continue_session(2, second.progress.timestamp_offset);
+  send_packets(continued, packet_count, 2s);
+  EXPECT_EQ(continued.progress.next_sequence.audio, 2 * packet_count);
+  EXPECT_EQ(continued.progress.timestamp_offset, second.progress.timestamp_offset);
+}
+
+TEST_F(TimelineHandoverTest, RemainingReplicaReportsATakeover) {
+  lose_unreported_takeover(2);
+  EXPECT_EQ(continue_session(1).error, ErrorCode::replaced);
+}
+
+TEST_F(TimelineHandoverTest, SessionStartsAtTheFloorIfNothingRulesOutATakeover) {
+  lose_unreported_takeover(3);
+  const Client& client = continue_session(1);
+  send_packets(client, packet_count, 2s);
+  EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
+  EXPECT_GT(client.progress.timestamp_offset, timeline_reservation);
+}
+
+}  // namespace
+}  // namespace tracksplit
