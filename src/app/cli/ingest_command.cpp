@@ -63,6 +63,14 @@ void configure_encryption(NodeRunner& runner, const IngestFlags& flags, MediaGat
           : TlsFiles{.certificate = security.client_certificate, .key = security.client_key});
 }
 
+/// Returns zero if no stage has a limit.
+uint32_t find_lowest_pixel_rate_limit(const std::vector<VideoCostModel>& models) {
+  const auto get_limit = [](const VideoCostModel& model) {
+    return model.max_megapixels_per_second == 0 ? UINT32_MAX : model.max_megapixels_per_second;
+  };
+  return std::ranges::min_element(models, {}, get_limit)->max_megapixels_per_second;
+}
+
 /// Implements ReservationUpdate on the loop of `directory`.
 void update_reservation(Directory& directory, const IngestOptions& options,
                         const std::vector<PipelineConfig>& pipelines, PublishRequest request,
@@ -77,8 +85,11 @@ void update_reservation(Directory& directory, const IngestOptions& options,
                                    on_result](const auto&...) {
     const ChannelEntry* entry = directory.find_channel_by_name(name);
     const bool is_live = entry != nullptr && entry->state == ChannelState::live && entry->config;
-    on_result({.reserved = is_live ? std::optional(entry->config->request) : std::nullopt,
-               .max_megapixels_per_second = limit});
+    if (!is_live) return on_result({.max_megapixels_per_second = limit});
+    // The pipeline may have been edited since the broadcast started.
+    const std::vector<VideoCostModel>& models = entry->config->video_cost_models;
+    on_result({.reserved = entry->config->request,
+               .max_megapixels_per_second = models.empty() ? limit : find_lowest_pixel_rate_limit(models)});
   };
   if (incarnation == ChannelId::none) return report_reservation();
   directory.raise_reservation(incarnation, request.channel, report_reservation);

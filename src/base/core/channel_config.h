@@ -27,6 +27,16 @@ struct SourceRate {
   bool operator==(const SourceRate&) const = default;
 };
 
+/// The part of a request that decides what viewers get. On a cluster with credentials, the operator owns it.
+struct ChannelSettings {
+  static constexpr size_t base_field_count = 3;
+  std::string pipeline;
+  std::vector<std::string> languages;
+  Duration playout_delay{};
+
+  bool operator==(const ChannelSettings&) const = default;
+};
+
 /// What a publisher asks for. The coordinator expands it into a ChannelConfig.
 struct ChannelRequest {
   static constexpr size_t base_field_count = 6;
@@ -41,6 +51,8 @@ struct ChannelRequest {
   Duration playout_delay{};
   /// The largest picture of the channel, for which admission reserves capacity.
   std::optional<PictureSize> picture_size;
+  /// Set by the ingest: what a publish token without a grant got when the broadcast started.
+  ChannelSettings policy_settings;
 
   /// Client protocol 1, and data that 0.1.0 stored, give the size as the suffix "@WIDTHxHEIGHT" of
   /// `pipeline`.
@@ -50,6 +62,7 @@ struct ChannelRequest {
     ChannelRequest request = *this;
     if (picture_size) request.pipeline += '@' + picture_size->format();
     request.picture_size.reset();
+    request.policy_settings = {};
     return request;
   }
   PictureSize get_picture_size() const { return picture_size.value_or(default_picture_size); }
@@ -58,16 +71,6 @@ struct ChannelRequest {
 
 /// Of the names of pipelines, stages and languages.
 inline constexpr size_t max_identifier_size = 32;
-
-/// The part of a request that decides what viewers get. On a cluster with credentials, the operator owns it.
-struct ChannelSettings {
-  static constexpr size_t base_field_count = 3;
-  std::string pipeline;
-  std::vector<std::string> languages;
-  Duration playout_delay{};
-
-  bool operator==(const ChannelSettings&) const = default;
-};
 
 struct StageConfig {
   static constexpr size_t base_field_count = 5;

@@ -131,10 +131,12 @@ struct SuspensionRecord {
 
 /// Lets the next leader continue the timeouts of a stream that has paused. It has no effect on the output.
 struct PauseRecord {
-  static constexpr size_t base_field_count = 2;
+  static constexpr size_t base_field_count = 3;
   /// For how long leaders have had no unit, and no publisher.
   Duration idle_time{};
   Duration absence_time{};
+  /// The ChannelEntry::hold_version since which both count.
+  uint32_t hold_version = 0;
 
   bool operator==(const PauseRecord&) const = default;
 };

@@ -25,6 +25,7 @@ std::optional<Error> PublisherAccess::authorize_request(PublishRequest& request,
                                                         const std::optional<TokenVerdict>& verdict) {
   verdict_ = verdict.value_or(TokenVerdict{.grant = {.is_unrestricted = true}});
   if (auto refusal = check_blocks(request.channel.name)) return refusal;
+  request.channel.policy_settings = find_policy_settings(request);
   const OperatorSettings created = find_operator_settings(request);
   if (!verdict_.grant.is_unrestricted) return restrict_request(request.channel, created);
   const ChannelSettings settings =
@@ -56,6 +57,21 @@ std::optional<Error> PublisherAccess::check_settings(const ChannelRequest& reque
                   : std::nullopt;
 }
 
+// An edit of the configuration applies only to later broadcasts.
+ChannelSettings PublisherAccess::find_policy_settings(const PublishRequest& request) const {
+  const ChannelEntry* entry = directory_.find_channel(request.session.resumed_incarnation);
+  if (entry == nullptr || entry->name != request.channel.name) {
+    entry = directory_.find_channel_by_name(request.channel.name);
+    if (entry != nullptr && !entry->is_broadcast_running()) entry = nullptr;
+  }
+  if (entry == nullptr || !entry->config) return policy_.settings;
+  const ChannelRequest& live = entry->config->request;
+  if (!live.policy_settings.pipeline.empty()) return live.policy_settings;
+  // Earlier releases did not store it.
+  const bool has_policy_pipeline = !live.pipeline.empty() && live.pipeline == policy_.settings.pipeline;
+  return has_policy_pipeline ? ChannelSettings{live.pipeline, live.languages} : policy_.settings;
+}
+
 OperatorSettings PublisherAccess::find_operator_settings(const PublishRequest& request) const {
   // A resumption starts no incarnation, so it may have the settings of one that has ended.
   const ChannelEntry* resumed = directory_.find_channel(request.session.resumed_incarnation);
@@ -68,8 +84,8 @@ std::optional<Error> PublisherAccess::restrict_request(ChannelRequest& request,
                                                        const OperatorSettings& created) {
   const PublishGrant& grant = verdict_.grant;
   ChannelSettings allowed = apply_operator_settings(grant.settings, created.settings);
-  if (created.settings.pipeline.empty()) allowed = apply_defaults(allowed, policy_.settings);
-  if (allowed.pipeline == policy_.settings.pipeline && request.format != MediaFormat::h264_aac)
+  if (created.settings.pipeline.empty()) allowed = apply_defaults(allowed, request.policy_settings);
+  if (allowed.pipeline == request.policy_settings.pipeline && request.format != MediaFormat::h264_aac)
     return make_refusal(
         "the publish token allows only H.264 and AAC; other formats need a token with a pipeline");
   if (allowed.pipeline.empty())
@@ -83,7 +99,8 @@ std::optional<Error> PublisherAccess::restrict_request(ChannelRequest& request,
           find_conflict(apply_defaults(get_requested_settings(request), expected), expected))
     return refuse_value(conflict->requested, conflict->actual);
   set_requested_settings(request, allowed);
-  needs_created_pipeline_ = grant.settings.pipeline.empty() && allowed.pipeline != policy_.settings.pipeline;
+  needs_created_pipeline_ =
+      grant.settings.pipeline.empty() && allowed.pipeline != request.policy_settings.pipeline;
 
   for (const Source source : all_sources) {
     const uint32_t limit = grant.max_kbps[source] != 0 ? grant.max_kbps[source] : created.max_kbps[source];

@@ -33,6 +33,7 @@ class PublisherAccess {
   const PerSource<uint32_t>& get_max_kbps() const { return max_kbps_; }
 
  private:
+  ChannelSettings find_policy_settings(const PublishRequest& request) const;
   OperatorSettings find_operator_settings(const PublishRequest& request) const;
   std::optional<Error> restrict_request(ChannelRequest& request, const OperatorSettings& created);
 

@@ -464,6 +464,7 @@ void InputStream::end_stream() {
 
 void InputStream::follow_entry(const ChannelEntry& entry) {
   if (entry.session_id != timeline_.session_id) references_ = {};
+  pause_timer_.follow_hold_version(entry.hold_version);
   timeline_ = {.is_continuation = entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id,
                .is_interrupted = entry.is_interrupted,
                .expects_publisher =

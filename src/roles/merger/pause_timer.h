@@ -20,7 +20,10 @@ class PauseTimer {
     if (!is_input_waiting) pause_.idle_time += elapsed;
     pause_.absence_time = has_publisher ? 0us : pause_.absence_time + elapsed;
   }
-  void record_unit() { pause_ = {}; }
+  void record_unit() { pause_ = {.hold_version = pause_.hold_version}; }
+  void follow_hold_version(uint32_t version) {
+    if (version > pause_.hold_version) pause_ = {.hold_version = version};
+  }
 
   const PauseRecord& get_pause() const { return pause_; }
   /// True if a leader that continued from `logged` would end the stream noticeably late, or too early.

@@ -161,6 +161,36 @@ TEST_F(PublisherAccessTest, RequestMayNameTheDefaultLanguagesOfAGrantedPipeline)
   EXPECT_THAT(authorize_request(verdict), HasSubstr("the operator has set languages=es,fr,de,ja"));
 }
 
+TEST_F(PublisherAccessTest, EditedPolicyAppliesOnlyToLaterBroadcasts) {
+  for (const ChannelSettings& earlier : {ChannelSettings{"media", {"it"}}, {"studio", {"fr"}}}) {
+    state.channels.clear();
+    reset_request();
+    const PublishPolicy earlier_policy{earlier};
+    ASSERT_FALSE(PublisherAccess(directories[0], earlier_policy).authorize_request(request, TokenVerdict{}));
+    const ChannelConfig channel = expand_channel();
+    ChannelEntry& entry = state.channels[ChannelId{1}];
+    entry = {.id = ChannelId{1}, .name = "news", .state = ChannelState::live, .config = channel};
+    reset_request();
+    ASSERT_EQ(authorize_request(), "");
+    EXPECT_EQ(check_settings(channel), "");
+
+    entry.state = ChannelState::ended;
+    request.lost_incarnation = ChannelId{1};
+    EXPECT_THAT(authorize_request(), HasSubstr("does not allow"));
+  }
+}
+
+TEST_F(PublisherAccessTest, OrdinaryTokenDoesNotTakeOverAGrantsPipeline) {
+  ASSERT_EQ(authorize_request({{.grant = {{"studio"}}}}), "");
+  const ChannelConfig channel = expand_channel();
+  state.channels[ChannelId{1}] = {
+      .id = ChannelId{1}, .name = "news", .state = ChannelState::live, .config = channel};
+  reset_request();
+  request.channel.policy_settings = {"studio"};
+  ASSERT_EQ(authorize_request(), "");
+  EXPECT_THAT(check_settings(channel), HasSubstr("pipeline=media cannot be applied"));
+}
+
 TEST_F(PublisherAccessTest, ReconnectWithOtherSettingsIsRefused) {
   const std::pair<RequestEdit, const char*> cases[] = {
       {[](ChannelRequest& channel) { channel.pipeline = "media"; }, "pipeline=media"},

@@ -48,6 +48,19 @@ TEST_F(InputStreamTest, ChannelOfAnOperatorWaitsAMinuteForItsFirstPublisher) {
   EXPECT_TRUE(log.state.get_input().is_ended);
 }
 
+TEST_F(InputStreamTest, RepeatedCreationRestartsThePublisherTimeout) {
+  ChannelEntry entry{.id = ChannelId{2}, .config = ChannelConfig{.is_created_by_operator = true}};
+  input.follow_entry(entry);
+  tick_for(50s);
+  ++entry.hold_version;
+  input.follow_entry(entry);
+  tick_for(59s);
+  input.follow_entry(entry);
+  EXPECT_FALSE(log.state.get_input().is_ended);
+  tick_for(2s);
+  EXPECT_TRUE(log.state.get_input().is_ended);
+}
+
 TEST_F(InputStreamTest, PublisherWithoutUnitsLosesItsChannelAfterFiveMinutes) {
   input.handle_message(link, OpenInput{.session = {.id = 1}});
   tick_for(299s);
