@@ -47,7 +47,8 @@ class Viewer::Impl {
                      .cursor = options_.cursor,
                      .pin_incarnation = options_.pin_incarnation,
                      .redirect_count = redirect_count,
-                     .rendition = options_.is_adaptive ? std::optional(decoder_rendition_) : std::nullopt});
+                     .rendition = options_.is_adaptive ? std::optional(decoder_rendition_) : std::nullopt,
+                     .accepts_salvage = options_.accepts_salvage && !options_.pin_incarnation});
   }
 
   // Each path calls the application last, because a handler may destroy the viewer.
@@ -84,11 +85,15 @@ class Viewer::Impl {
   void handle_message(const RenditionChange& change) { connection_rendition_ = change.rendition; }
 
   void handle_message(const BundlesSkipped& skipped) {
-    if (!options_.is_adaptive || !connection_.is_accepted() || skipped.first_bundle != next_index_ ||
-        skipped.end_bundle < next_index_) {
+    const bool starts_salvage = skipped.first_bundle < first_salvage_bundle &&
+                                skipped.end_bundle == get_live_salvage_start(skipped.first_bundle);
+    if (!(starts_salvage ? options_.accepts_salvage : options_.is_adaptive) || !connection_.is_accepted() ||
+        skipped.first_bundle != next_index_ || skipped.end_bundle < next_index_) {
       return reject_server(fmt::format("received a skip from bundle={} to {} at bundle={}",
                                        skipped.first_bundle, skipped.end_bundle, next_index_));
     }
+    if (starts_salvage && next_index_ != options_.cursor->next_bundle) return repeat_request();
+    if (starts_salvage) has_decoder_state_ = false;
     next_index_ = skipped.end_bundle;
     if (next_index_ <= options_.cursor->next_bundle) return;
     const BundleIndex first_bundle = std::exchange(options_.cursor->next_bundle, next_index_);
@@ -100,8 +105,11 @@ class Viewer::Impl {
     next_index_ = accepted.cursor.next_bundle;
     // The previous connection has kept delivering since this hedge sent its request.
     if (options_.cursor && !connection_.is_accepted() &&
-        accepted.cursor.incarnation == options_.cursor->incarnation)
+        accepted.cursor.incarnation == options_.cursor->incarnation) {
+      if (next_index_ < first_salvage_bundle && options_.cursor->next_bundle >= first_live_salvage_bundle)
+        return repeat_request();
       accepted.cursor.next_bundle = std::max(next_index_, options_.cursor->next_bundle);
+    }
     if (options_.cursor && accepted.cursor != options_.cursor &&
         accepted.cursor.incarnation <= options_.cursor->incarnation) {
       return reject_server(
@@ -140,6 +148,11 @@ class Viewer::Impl {
   }
 
   void handle_message(const WatchEnded&) { finish(std::nullopt); }
+
+  /// The two connections of a hedge can leave the output for salvages with different origins.
+  void repeat_request() {
+    handle_interruption({.code = ErrorCode::unavailable, .message = "the hedge is behind a salvage"});
+  }
 
   void reject_server(const std::string& cause) {
     handle_interruption({.code = ErrorCode::malformed_message,

@@ -18,6 +18,8 @@ struct ViewerOptions {
   bool wait_for_channel = false;
   /// Lets the edge send a lower rendition or audio alone, and skip bundles, while the link is too slow.
   bool is_adaptive = false;
+  /// At a lost quorum, gets the units that were not output yet as fallback, after a skip of the index.
+  bool accepts_salvage = true;
 };
 
 /// Watches one output. It reconnects by itself and resumes at its cursor, so each bundle arrives once.
@@ -39,7 +41,7 @@ class Viewer {
     std::function<void(const Cursor& cursor)> on_salvage;
     /// The cluster has suspended or resumed the channel.
     std::function<void(const ChannelSuspension& suspension)> on_suspension;
-    /// With `is_adaptive`. The next bundle's video starts with a keyframe.
+    /// With `is_adaptive` or `accepts_salvage`. The next bundle's video starts with a keyframe.
     std::function<void(const BundlesSkipped& skipped)> on_skip;
   };
 

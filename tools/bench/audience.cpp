@@ -110,7 +110,8 @@ void AudienceViewer::start_session() {
                     .channel = channel.get_name(),
                     .language = channel.get_group().languages[language],
                     .wait_for_channel = true,
-                    .is_adaptive = group.is_adaptive()},
+                    .is_adaptive = group.is_adaptive(),
+                    .accepts_salvage = false},
       Viewer::Handlers{
           .on_accepted = std::bind_front(&AudienceViewer::handle_accepted, this),
           .on_bundle =

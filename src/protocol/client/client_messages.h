@@ -142,6 +142,18 @@ struct PublishWaiting {
 /// last copy, as fallback. Lost replicas may have output them, so they have indexes of their own.
 inline constexpr BundleIndex first_salvage_bundle = BundleIndex{1} << 48U;
 
+/// A live salvage continues an output from one of its bundles, its origin. Each origin has its own indexes.
+inline constexpr BundleIndex first_live_salvage_bundle = first_salvage_bundle + first_salvage_bundle / 2;
+inline constexpr BundleIndex max_live_salvage_bundle_count = BundleIndex{1} << 16U;
+inline constexpr BundleIndex live_salvage_origin_end = BundleIndex{1} << 31U;
+
+constexpr BundleIndex get_live_salvage_start(BundleIndex origin) {
+  return first_live_salvage_bundle + origin * max_live_salvage_bundle_count;
+}
+constexpr BundleIndex get_live_salvage_origin(BundleIndex index) {
+  return (index - first_live_salvage_bundle) / max_live_salvage_bundle_count;
+}
+
 struct Cursor {
   ChannelId incarnation = ChannelId::none;
   BundleIndex next_bundle = 0;
@@ -173,6 +185,8 @@ struct WatchRequest {
   /// If set, the edge may change the rendition and skip bundles (rendition_messages.h). With a cursor, it is
   /// the rendition of the bundle before that.
   std::optional<RenditionIndex> rendition;
+  /// If the incarnation loses its quorum, the edge may skip to a live salvage before it moves on.
+  bool accepts_salvage = false;
 };
 
 /// Bundles follow from `cursor` on. A change of incarnation, here or in a later WatchAccepted on the same

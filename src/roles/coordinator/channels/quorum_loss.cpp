@@ -38,6 +38,23 @@ bool may_delay_failover(const ClusterState& state, const NodeStatus& status) {
          status.load.disk.sync_delay >= max_failover_sync_delay;
 }
 
+/// True while the mergers start one after another, after an outage that left no two for a successor. The rest
+/// of a log's disks are then about to return, and with them its last units.
+bool are_mergers_returning(const ClusterState& state) {
+  constexpr Duration max_return_interval = 1s;
+  constexpr Duration max_return_duration = 5s;
+  size_t established_count = 0;
+  bool has_recent_return = false;
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    const NodeStatus& status = state.get_status(id);
+    if (node.role != Role::merger || !status.is_connected) continue;
+    const Duration up_time = state.now() - status.return_time.value_or(Instant());
+    if (up_time >= max_return_duration) ++established_count;
+    has_recent_return |= status.return_time && up_time < max_return_interval;
+  }
+  return has_recent_return && established_count <= replication_factor / 2;
+}
+
 }  // namespace
 
 bool is_leader_overloaded(const ClusterState& state, const ChannelEntry& channel) {
@@ -54,15 +71,17 @@ std::optional<Error> check_quorum_loss(const ClusterState& state, const LostInca
     if (status.is_connected) return !status.is_suspected;
     return !is_link_state_known && state.get_node_state(merger) != NodeState::down;
   };
+  const ChannelEntry* channel = state.get_view().find_channel(lost.id);
+  const bool is_live = channel != nullptr && channel->state == ChannelState::live;
+  if (is_live && are_mergers_returning(state))
+    return make_unavailable_error("the mergers are returning from an outage");
   const bool is_report_confirmed = std::ranges::none_of(lost.unreachable_mergers, may_be_running);
   if (is_report_confirmed && !lost.is_only_stalled) return std::nullopt;
 
   size_t failing_count = 0;
   size_t delaying_count = 0;
   bool has_slow_member = false;
-  const ChannelEntry* channel = state.get_view().find_channel(lost.id);
-  if (channel == nullptr || channel->state != ChannelState::live)
-    return make_unavailable_error("the channel is not live");
+  if (!is_live) return make_unavailable_error("the channel is not live");
   // A retiring merger votes until the log commits its replacement.
   for (const auto* mergers : {&channel->replicas, &channel->retiring}) {
     for (const NodeId merger : *mergers) {
