@@ -23,6 +23,10 @@ std::string describe_moves(const ClusterEvent& event) {
                      describe_node(event.node), describe_node(event.target_node), event.reason);
 }
 
+void describe_summary(ClusterEvent& summary) {
+  summary.text = fmt::format("{} more tracks moved, for any reason; first, {}", summary.count, summary.text);
+}
+
 }  // namespace
 
 void MoveAggregator::add_move(const TrackMove& move, Duration unix_time) {
@@ -47,12 +51,19 @@ void MoveAggregator::add_move(const TrackMove& move, Duration unix_time) {
                  .reason = move.reason};
 }
 
+std::vector<ClusterEvent> MoveAggregator::list_pending_events() const {
+  std::vector<ClusterEvent> events = limiter_.list_summaries();
+  std::ranges::for_each(events, describe_summary);
+  for (const auto& [key, group] : groups_)
+    events.emplace_back(group.event).text = describe_moves(group.event);
+  return events;
+}
+
 void MoveAggregator::record_events() {
   const Instant now = state_.now();
-  if (const auto summary = limiter_.take_summary(now)) {
-    ClusterEvent event = *summary;
-    event.text = fmt::format("{} more tracks moved, for any reason; first, {}", event.count, event.text);
-    state_.record_event(std::move(event));
+  for (ClusterEvent& summary : limiter_.take_summaries(now)) {
+    describe_summary(summary);
+    state_.record_event(std::move(summary));
   }
   for (auto item = groups_.begin(); item != groups_.end();) {
     Group& group = item->second;

@@ -16,6 +16,8 @@ class MoveAggregator {
   void add_move(const TrackMove& move, Duration unix_time);
   /// Records the groups that are complete.
   void record_events();
+  /// Returns what record_events would record for the moves so far.
+  std::vector<ClusterEvent> list_pending_events() const;
 
  private:
   struct Group {

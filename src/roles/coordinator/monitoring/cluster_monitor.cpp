@@ -29,6 +29,11 @@ bool is_valid_channel_name(const std::string& name) {
   }
 }
 
+void describe_refusal_summary(ClusterEvent& summary) {
+  if (summary.count > 1)
+    summary.text = fmt::format("{} more requests were refused; first, {}", summary.count, summary.text);
+}
+
 }  // namespace
 
 ClusterMonitor::ClusterMonitor(Runtime& runtime, ClusterState& state, const MonitorOptions& options,
@@ -75,21 +80,24 @@ void ClusterMonitor::record_refusals(const std::string& channel, const char* rea
       .text = fmt::format("{} was refused: {}",
                           has_name ? fmt::format("channel {:?}", channel) : "a publisher", explanation)};
   event.count = count;
-  if (refusal_limiter_.admit_event(event, event.channel, state_.now())) state_.record_event(std::move(event));
+  if (refusal_limiter_.admit_event(event, fmt::format("{} {}", event.channel, reason), state_.now(), reason))
+    state_.record_event(std::move(event));
 }
 
 void ClusterMonitor::check_cluster() {
   channels_.check_channels(runtime_.get_observed_time());
   moves_.record_events();
-  if (std::optional<ClusterEvent> summary = refusal_limiter_.take_summary(state_.now())) {
-    if (summary->count > 1)
-      summary->text = fmt::format("{} more requests were refused; first, {}", summary->count, summary->text);
-    state_.record_event(std::move(*summary));
+  for (ClusterEvent& summary : refusal_limiter_.take_summaries(state_.now())) {
+    describe_refusal_summary(summary);
+    state_.record_event(std::move(summary));
   }
 }
 
 std::vector<StoreWrite> ClusterMonitor::add_writes(std::vector<StoreWrite> writes) {
-  log_.take_writes(writes);
+  std::vector<ClusterEvent> pending_events = refusal_limiter_.list_summaries();
+  std::ranges::for_each(pending_events, describe_refusal_summary);
+  std::ranges::move(moves_.list_pending_events(), std::back_inserter(pending_events));
+  log_.take_writes(writes, std::move(pending_events));
   channels_.take_writes(writes);
   if (webhook_) webhook_->take_writes(writes);
   return writes;

@@ -54,6 +54,18 @@ TEST_F(EventLogTest, RetentionIsBoundedAndAnExpiredCursorReportsAGap) {
   EXPECT_TRUE(log_.list_events({.cursor = cursor}).has_gap);
 }
 
+TEST_F(EventLogTest, CursorAtTheLastDeletedEventHasNoGap) {
+  for (size_t index = 0; index < EventLog::max_key_count; ++index) commit_events(EventLog::events_per_key);
+  const uint64_t cursor = log_.get_events()[EventLog::events_per_key - 1].id;
+  commit_events(1);
+  ASSERT_GT(log_.get_events().front().id, cursor);
+  EXPECT_GE(log_.get_events().size(), 20'000);
+  for (const EventLog& log : {log_, load_log()}) {
+    EXPECT_FALSE(log.list_events({.cursor = cursor}).has_gap);
+    EXPECT_TRUE(log.list_events({.cursor = cursor - 1}).has_gap);
+  }
+}
+
 TEST_F(EventLogTest, DeposedCoordinatorKeepsTheCursorOfItsSuccessor) {
   commit_events(5);
   const EventLog deposed_log = load_log();

@@ -157,11 +157,32 @@ TEST_F(EventsTest, RefusalsOfAnIngestAreLimitedAndCarryOnlyValidNames) {
                        {"news", RefusalCause::unusable_stream, 2}};
   simulation_.run_for(EventLimiter::window_duration + 2s);
   const std::vector<ClusterEvent> events = list_events(channel_refused);
-  ASSERT_THAT(events, SizeIs(3));
+  ASSERT_THAT(events, SizeIs(4));
   EXPECT_THAT(events[0].channel + events[0].text, testing::StartsWith("a publisher was refused"));
-  EXPECT_EQ(events[1].channel, "news");
-  EXPECT_EQ(events[1].reason, "unusable_stream");
-  EXPECT_EQ(events[2].count, 902);
+  using Refusal = std::tuple<std::string, std::string, uint32_t>;
+  std::vector<Refusal> refusals;
+  refusals.reserve(events.size());
+  for (const ClusterEvent& event : events) refusals.emplace_back(event.channel, event.reason, event.count);
+  EXPECT_EQ(refusals, (std::vector<Refusal>{{"", "unauthorized", 1},
+                                            {"", "invalid_token", 900},
+                                            {"news", "unusable_stream", 1},
+                                            {"news", "unusable_stream", 2}}));
+}
+
+TEST_F(EventsTest, FailoverLosesNoEventThatIsStillBeingAggregated) {
+  start_cluster(3);
+  const ChannelId channel = start_channel("news");
+  mergers_[0]->moves.assign(40, {.channel = channel, .from = nodes_.back().entry.id, .reason = "silent"});
+  ingest_->refusals.assign(3, {"news", RefusalCause::unusable_stream});
+  ASSERT_TRUE(
+      simulation_.run_until([&] { return mergers_[0]->moves.empty() && ingest_->refusals.empty(); }, 5s));
+  simulation_.run_for(250ms);
+  ASSERT_THAT(list_events(tracks_moved), IsEmpty());
+  for (int round = 0; round < 2; ++round) replace_leader();
+  ASSERT_THAT(list_events(tracks_moved), SizeIs(1));
+  EXPECT_EQ(list_events(tracks_moved).front().count, 40);
+  ASSERT_THAT(list_events(channel_refused), SizeIs(2));
+  EXPECT_EQ(list_events(channel_refused).back().count, 2);
 }
 
 TEST_F(EventsTest, StormOfRefusalsIsCountedInFewEventsAndNoExtraTransaction) {
@@ -174,6 +195,7 @@ TEST_F(EventsTest, StormOfRefusalsIsCountedInFewEventsAndNoExtraTransaction) {
   const std::vector<ClusterEvent> events = list_events(channel_refused);
   ASSERT_THAT(events, SizeIs(EventLimiter::max_event_count + 1));
   EXPECT_EQ(events.back().count, 5000 - EventLimiter::max_event_count);
+  EXPECT_EQ(events.back().channel, "");
   EXPECT_LE(store_state_.leader.revision - first_revision, (simulation_.get_time() - start_time) / 200ms + 1);
 }
 
