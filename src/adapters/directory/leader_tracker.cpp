@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "adapters/directory/orphans.h"
+
 namespace tracksplit {
 
 LeaderTracker::LeaderTracker(Runtime& runtime, const Directory& directory, LinkPool& links, Handlers handlers)
@@ -48,6 +50,8 @@ void LeaderTracker::report_unavailable(ChannelId channel) {
   state->retry_delay = std::clamp(state->retry_delay * 2, links_.get_timing().get_min_jitter() / 2,
                                   8 * links_.get_timing().get_min_jitter());
   state->retry_timer->start_at(runtime_.now() + state->retry_delay);
+  state->has_announced_leader_refused = state->leader == state->announced_leader;
+  state->leader = choose_leader(channel, *state);
   withdraw_leader(channel, state->leader_link);
 }
 
@@ -97,6 +101,7 @@ void LeaderTracker::handle_link_up(Link& link) {
   }
   // A copy, because handlers may untrack channels.
   for (const ChannelId id : std::set(member->channels)) {
+    reconsider_leader(id);
     Channel* channel = find_channel(id);
     if (channel == nullptr || channel->leader != link.get_peer()) continue;
     if (channel->is_confirmed) channel->leaderless_since.reset();
@@ -115,6 +120,7 @@ void LeaderTracker::handle_link_down(Link& link, LinkLoss loss) {
     loss == LinkLoss::closed ? withdraw_leader(id, nullptr)
                              : mark_leaderless(*channel, links_.get_timing().silence_timeout);
   }
+  for (const ChannelId id : std::set(member->channels)) reconsider_leader(id);
 }
 
 void LeaderTracker::handle_channel_change(ChannelId channel) {
@@ -188,14 +194,29 @@ void LeaderTracker::handle_notice(const LeaderNotice& notice) {
   if (notice.term < channel->term) return;
   const Term previous_term = std::exchange(channel->term, notice.term);
   channel->announced_leader = notice.leader;
+  channel->has_announced_leader_refused = false;
   follow_leader(notice.channel, *channel, notice.term > previous_term);
   offer_leader(notice.channel);
 }
 
-void LeaderTracker::follow_leader(ChannelId id, Channel& channel, bool is_new_term) {
+NodeId LeaderTracker::choose_leader(ChannelId id, const Channel& channel) const {
   const ChannelEntry* entry = directory_.find_channel(id);
-  const NodeId leader =
-      entry != nullptr && entry->last_copy != NodeId::none ? entry->last_copy : channel.announced_leader;
+  if (entry == nullptr || entry->last_copy == NodeId::none) return channel.announced_leader;
+  const auto member = members_.find(channel.announced_leader);
+  const bool may_lead = !channel.has_announced_leader_refused && member != members_.end() &&
+                        member->second.channels.contains(id) && member->second.link != nullptr &&
+                        member->second.link->is_up();
+  return may_lead && is_last_copy_provisional(*entry) ? channel.announced_leader : entry->last_copy;
+}
+
+void LeaderTracker::reconsider_leader(ChannelId id) {
+  Channel* channel = find_channel(id);
+  if (channel != nullptr && channel->leader != choose_leader(id, *channel))
+    follow_leader(id, *channel, false);
+}
+
+void LeaderTracker::follow_leader(ChannelId id, Channel& channel, bool is_new_term) {
+  const NodeId leader = choose_leader(id, channel);
   const bool has_changed = std::exchange(channel.leader, leader) != leader || is_new_term;
   update_members(id, channel);
   if (!has_changed) return;

@@ -55,7 +55,9 @@ class LeaderTracker {
     std::set<NodeId> members;
     Term term{};
     NodeId announced_leader = NodeId::none;
-    /// ChannelEntry::last_copy if that is set, and otherwise `announced_leader`.
+    /// `announced_leader` has refused a stream, and no other node has since.
+    bool has_announced_leader_refused = false;
+    /// The result of choose_leader.
     NodeId leader = NodeId::none;
     /// Set between on_leader and on_leader_lost.
     Link* leader_link = nullptr;
@@ -84,7 +86,11 @@ class LeaderTracker {
   void dial_member(NodeId node, Member& member);
   void close_unused_links();
   void handle_notice(const LeaderNotice& notice);
+  /// Returns ChannelEntry::last_copy if that is set, unless it is provisional and `announced_leader` may
+  /// lead.
+  NodeId choose_leader(ChannelId id, const Channel& channel) const;
   void follow_leader(ChannelId id, Channel& channel, bool is_new_term);
+  void reconsider_leader(ChannelId id);
   void offer_leader(ChannelId id);
   void withdraw_leader(ChannelId id, Link* open_link);
   void mark_leaderless(Channel& channel, Duration age = {});

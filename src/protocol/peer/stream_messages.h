@@ -51,6 +51,8 @@ inline constexpr size_t input_window_size = 8 * 1024 * 1024;
 /// duplicates are dropped by sequence.
 struct OpenInput {
   static constexpr MessageType type = 310;
+  static constexpr size_t base_field_count = 6;
+  static constexpr uint16_t min_probe_version = 4;
   StreamKey stream;
   PublisherSession session;
   /// The session comes from a lost incarnation, so its timestamp_offset continues that timeline.
@@ -61,6 +63,8 @@ struct OpenInput {
   bool is_continuation = false;
   /// The backup has reported input since its previous request.
   bool has_new_input = false;
+  /// Opens nothing. The leader answers with channel_ended if the input has ended, or else invalid_request.
+  bool is_probe = false;
 };
 
 /// Answers the OpenInput of a backup while another session is sending units. The ingest asks again.
@@ -209,11 +213,14 @@ struct OutputSuspension {
 /// Every output has released its last bundle. Ends the subscription.
 struct OutputEnded {
   static constexpr MessageType type = 324;
+  static constexpr size_t base_field_count = 3;
   StreamKey stream;
   /// See ChannelEntry::is_interrupted.
   bool is_interrupted = false;
   /// See SalvageAvailable.
   bool has_salvage = false;
+  /// The source is a partial copy, and the rest of the log is lost.
+  bool is_truncated = false;
 };
 
 }  // namespace tracksplit

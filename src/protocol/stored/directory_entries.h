@@ -142,7 +142,7 @@ struct ChannelEntry {
   bool exceeds_reservation = false;
   /// With `has_per_language_captions`, the outputs whose captions are in the source language all the same.
   std::vector<std::string> source_caption_outputs;
-  /// With `has_lost_majority`, the last entry of `last_copy`, from which viewers got the end of the output.
+  /// With `has_lost_majority`, the last entry of the most current copy so far. A copy without it is partial.
   Term final_term{};
   LogIndex final_index{};
   /// `channel end` has ended the broadcast, so no publisher may continue it or inherit its settings.
@@ -153,6 +153,8 @@ struct ChannelEntry {
   TimelineEnd previous_end;
   /// The predecessor, while it may hold a takeover that neither its leader nor a replica has reported.
   ChannelId unconfirmed_predecessor = ChannelId::none;
+  /// No merger has an entry of the log any more, although not all of them are lost.
+  bool is_log_lost = false;
 
   /// Whether a viewer of `earlier`, an incarnation of the same name, can move here without a step back in
   /// time.
@@ -175,7 +177,7 @@ struct LostIncarnation {
   bool is_only_stalled = false;
 };
 
-/// The state of a replica that has no leader; see may_need_last_copy.
+/// The state of a replica that has no leader; see OrphanReporter.
 struct OrphanReport {
   Term last_term{};
   LogIndex last_index{};

@@ -74,6 +74,8 @@ struct ChannelStatus {
   Instant lagging_since;
   std::vector<NodeId> backfilling_voters;
   Instant state_time;
+  /// For how long since its end viewers could not read all of the output. The retention does not count it.
+  Duration unavailable_time{};
   Instant placement_time;
   /// Until then, a leader other than the preferred one is expected to hand over.
   Instant handover_deadline;

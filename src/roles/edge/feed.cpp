@@ -108,6 +108,7 @@ void Feed::handle_message(const OutputEnded& ended) {
   is_ended_ = true;
   is_interrupted_ = ended.is_interrupted;
   has_salvage_ = ended.has_salvage;
+  is_truncated_ = ended.is_truncated;
   notify_all_readers();
 }
 

@@ -84,6 +84,7 @@ class Feed {
   /// The stream has ended, but its broadcast may continue in a later incarnation.
   bool is_interrupted() const { return is_interrupted_; }
   bool has_salvage() const { return has_salvage_; }
+  bool is_truncated() const { return is_truncated_; }
   /// See ChannelSuspension.
   const std::string& get_suspension_reason() const { return suspension_reason_; }
   /// The same, as of the output's delay ago.
@@ -119,6 +120,7 @@ class Feed {
   bool is_ended_ = false;
   bool is_interrupted_ = false;
   bool has_salvage_ = false;
+  bool is_truncated_ = false;
   std::string suspension_reason_;
   /// By output, if it is delayed.
   std::map<size_t, std::string> delayed_suspension_reasons_;

@@ -57,7 +57,8 @@ class RelayServer::Subscriber final : public FeedReader {
     if (next_video_ < cache->get_video_end()) {
       retry_timer_->start_at(server_.runtime_.now() + blocked_retry_interval);
     } else if (feed_.is_ended()) {
-      link_.send(OutputEnded{subscription_.stream, feed_.is_interrupted(), feed_.has_salvage()});
+      link_.send(OutputEnded{subscription_.stream, feed_.is_interrupted(), feed_.has_salvage(),
+                             feed_.is_truncated()});
       destroy_stream();
     }
   }

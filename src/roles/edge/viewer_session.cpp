@@ -235,6 +235,11 @@ bool ViewerSession::read_feed() {
       if (find_successor() != nullptr) return move_to_successor();
       if (feed_->is_interrupted() && may_continue()) return false;
       if (feed_->has_salvage()) writer_.send_message(SalvageAvailable{});
+      if (feed_->is_truncated()) {
+        close({.code = ErrorCode::cursor_expired,
+               .message = fmt::format("the rest of incarnation={} is lost", to_integer(channel_))});
+        return false;
+      }
       writer_.send_message(WatchEnded{});
       start_closing();
       return false;

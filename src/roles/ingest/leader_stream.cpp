@@ -11,7 +11,7 @@ void LeaderStream::open(Link& link, uint64_t serial) {
   key_.serial = serial;
   is_answered_ = false;
   link.send(OpenInput{key_, session_, has_timestamp_offset_, is_backup_, is_continuation_,
-                      std::exchange(has_new_input_, false)});
+                      std::exchange(has_new_input_, false), is_probe_});
   deferred_units_.clear();
   window_.for_each([&](const Unit& unit) { deferred_units_.push_back(unit); });
   sent_end_ = settled_end_;

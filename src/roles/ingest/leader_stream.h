@@ -31,6 +31,8 @@ class LeaderStream {
 
   /// For the next request of a waiting backup.
   void record_new_input() { has_new_input_ = true; }
+  /// See OpenInput::is_probe.
+  void mark_as_probe() { is_probe_ = true; }
   void send_unit(Unit unit);
   /// `unit` is rejected with the next report of the suspension.
   void discard_unit(const Unit& unit);
@@ -101,6 +103,7 @@ class LeaderStream {
   bool is_backup_;
   bool is_continuation_;
   bool has_new_input_ = false;
+  bool is_probe_ = false;
   Link* link_ = nullptr;
   UnitWindow window_;
   /// The units of `window_` that `link_` has not been sent yet.

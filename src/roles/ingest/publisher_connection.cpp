@@ -26,6 +26,12 @@ std::string explain_suspension(const Directory& directory, NodeId node) {
       entry == nullptr ? "" : entry->name);
 }
 
+/// A leader of an earlier release would take a probe for a takeover.
+bool accepts_probe(const Directory& directory, const Link& leader) {
+  const NodeEntry* entry = directory.find_node(leader.get_peer());
+  return entry != nullptr && entry->protocol_version >= OpenInput::min_probe_version;
+}
+
 }  // namespace
 
 PublisherConnection::PublisherConnection(IngestContext& context, ConnectionId id,
@@ -165,20 +171,25 @@ void PublisherConnection::attach_channel(ChannelId channel) {
   // Replacing a stream would drop its unacknowledged units.
   TRACKSPLIT_CHECK(!stream_ && !is_closed());
   const ChannelEntry* entry = context_.directory.find_channel(channel);
+  conflict_.reset();
   if (entry != nullptr && entry->config) {
-    std::optional<Error> error = validate_takeover(request_, entry->config->request);
-    if (!error) error = access_.check_settings(request_.channel, *entry->config);
-    if (error) {
-      context_.refusals.add_refusal(request_.channel.name, RefusalCause::conflicting_settings);
-      return close_with_error(*error);
-    }
+    conflict_ = validate_takeover(request_, entry->config->request);
+    if (!conflict_) conflict_ = access_.check_settings(request_.channel, *entry->config);
+    if (conflict_ && (is_resuming() || conflict_->code != ErrorCode::invalid_request))
+      return report_conflict();
   }
   set_state(State::awaiting_leader);
   stream_.emplace(context_.runtime, channel, request_, is_backup_, is_continuation_);
+  if (conflict_) stream_->mark_as_probe();
   outage_monitor_.record_progress(context_.runtime.get_observed_time());
   context_.connections_by_channel.emplace(channel, id_);
   context_.leaders.track_channel(channel);
   if (Link* link = context_.leaders.find_leader_link(channel)) handle_leader(*link);
+}
+
+void PublisherConnection::report_conflict() {
+  context_.refusals.add_refusal(request_.channel.name, RefusalCause::conflicting_settings);
+  close_with_error(*conflict_);
 }
 
 void PublisherConnection::detach_channel() {
@@ -193,6 +204,7 @@ void PublisherConnection::detach_channel() {
 }
 
 void PublisherConnection::handle_leader(Link& link) {
+  if (conflict_ && !accepts_probe(context_.directory, link)) return;
   ++context_.counters.stream_open_count;
   const uint64_t counter = ++stream_open_count_ % (uint64_t{1} << stream_counter_bit_count);
   // A whole window at once could overload the new leader too.
@@ -277,7 +289,7 @@ void PublisherConnection::handle_message(const CloseStream& message) {
   }
   if (message.error.code == ErrorCode::channel_ended) return handle_channel_end(message.error);
   if (message.error.code == ErrorCode::incarnation_lost) return leave_incarnation(message.stream.channel);
-  close_with_error(message.error);
+  conflict_ ? report_conflict() : close_with_error(message.error);
 }
 
 void PublisherConnection::handle_channel_end(const Error& error) {
@@ -459,6 +471,15 @@ void PublisherConnection::check_leader() {
     return leave_incarnation(channel);
   if (entry == nullptr && context_.directory.is_channel_removed(channel))
     return handle_channel_removal(channel);
+  // A request that cannot take the channel over must not start its successor either.
+  if (conflict_) {
+    const Link* link = context_.leaders.find_leader_link(channel);
+    if (link != nullptr && !accepts_probe(context_.directory, *link)) return report_conflict();
+    if (context_.runtime.get_observed_time() - state_start_time_ >=
+        context_.options.links.get_stall_timeout())
+      redirect_publisher("this ingest cannot reach the channel's leader");
+    return;
+  }
 
   const bool could_resume_elsewhere = suspension_.get_node() != NodeId::none && !is_suspended_by_ingest() &&
                                       context_.overload.has_spare_mergers();
@@ -573,7 +594,7 @@ void PublisherConnection::close() {
 
 std::optional<PublisherActivity> PublisherConnection::describe_activity() const {
   const bool is_standby = is_backup_ && state_ != State::accepted && !is_resuming();
-  if (is_closed() || !stream_ || is_standby) return std::nullopt;
+  if (is_closed() || !stream_ || is_standby || conflict_) return std::nullopt;
   // One unit of each source is merely on its way.
   const double waiting_count =
       static_cast<double>(stream_->count_unacknowledged_units()) - all_sources.size();

@@ -78,6 +78,7 @@ class PublisherConnection {
   void handle_resolution(const std::variant<ChannelId, Error>& result);
   void attach_channel(ChannelId channel);
   void detach_channel();
+  void report_conflict();
   bool is_current_stream(const StreamKey& key) const;
   bool is_resuming() const { return request_.session.resumed_incarnation != ChannelId::none; }
   void handle_channel_removal(ChannelId channel);
@@ -118,6 +119,9 @@ class PublisherConnection {
   PublisherAccess access_{context_.directory, context_.options.publish_policy};
   bool is_backup_ = false;
   bool is_continuation_ = false;
+  /// Why the request cannot take the channel over. The directory lists a stream as live until its output is
+  /// complete, so this is final only once the leader has confirmed that the stream has not ended.
+  std::optional<Error> conflict_;
   UnitValidator validator_;
   RateEnforcer rates_;
   ArrivalClock arrivals_;

@@ -79,6 +79,8 @@ void InputStream::handle_message(Link& link, const OpenInput& message) {
   const bool is_continuation = message.has_timestamp_offset || message.is_continuation;
   if (timeline_.is_interrupted || input_.is_interrupted)
     return refuse(ErrorCode::incarnation_lost, "the incarnation has lost its quorum");
+  if (message.is_probe && input_.is_ended) return refuse(ErrorCode::channel_ended, "the stream has ended");
+  if (message.is_probe) return refuse(ErrorCode::invalid_request, "the stream has not ended");
   if (input_.is_ended && !has_unit() && session.resumed_incarnation == channel_)
     return refuse(ErrorCode::incarnation_lost, "the incarnation ended before its first unit");
   if (is_replaced_in_predecessor(session.id))

@@ -1,5 +1,6 @@
 #include "roles/merger/last_copy_reader.h"
 
+#include "adapters/directory/orphans.h"
 #include "channel/merge/salvage.h"
 
 namespace tracksplit {
@@ -39,7 +40,7 @@ void LastCopyReader::read_next_chunk() {
             }));
 }
 
-bool LastCopyReader::publish(bool is_final, bool is_interrupted) {
+bool LastCopyReader::publish(const ChannelEntry& entry) {
   if (!salvage_) {
     if (is_reading_) return false;
     if (next_index_ <= log_.get_last_index()) {
@@ -48,8 +49,9 @@ bool LastCopyReader::publish(bool is_final, bool is_interrupted) {
     }
     salvage_ = build_salvage(log_.get_config(), std::exchange(units_, {}));
   }
-  const EndRelease end{is_interrupted && !has_stream_end_};
-  outputs_.publish_read_only(*salvage_, is_final ? std::optional(end) : std::nullopt);
+  const EndRelease end{entry.is_interrupted && !has_stream_end_};
+  outputs_.set_truncated(is_partial_copy(entry, last_entry_.term, last_entry_.index) && !has_stream_end_);
+  outputs_.publish_read_only(*salvage_, entry.has_lost_majority ? std::optional(end) : std::nullopt);
   return true;
 }
 

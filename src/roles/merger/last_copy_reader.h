@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/core/lifetime.h"
+#include "protocol/stored/directory_entries.h"
 #include "roles/merger/output_streams.h"
 
 namespace tracksplit {
@@ -13,9 +14,9 @@ class LastCopyReader {
                  std::function<void()> request_flush);
 
   OutputStreams& get_outputs() { return outputs_; }
-  /// Returns false while it is still reading the log. With `is_final`, no quorum can return, so subscriptions
-  /// end after the last committed bundle.
-  bool publish(bool is_final, bool is_interrupted);
+  /// Returns false while it is still reading the log. Once `entry` has lost its majority, no quorum can
+  /// return, so subscriptions end after the last committed bundle.
+  bool publish(const ChannelEntry& entry);
   /// The log holds the regular end of its stream, so no later incarnation continues it.
   bool has_stream_end() const { return has_stream_end_; }
   /// The log has changed since this reader was created, so its salvage may lack units.

@@ -159,8 +159,9 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
   }
 }
 
-void OutputStreams::send_end(Subscription& subscription, OutputEnded message) {
+void OutputStreams::send_end(Subscription& subscription, OutputEnded message) const {
   message.stream = subscription.stream;
+  message.is_truncated = is_truncated_;
   // A range that stops before the end of the stream is closed by its subscriber.
   if (std::ranges::min(subscription.next_audio) < subscription.end_bundle) subscription.link->send(message);
   subscription.is_closed = true;

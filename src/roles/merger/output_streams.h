@@ -38,6 +38,9 @@ class OutputStreams {
   size_t size() const { return subscriptions_.size(); }
   void prefetch_members() const { prefetch_elements(subscriptions_); }
 
+  /// The log lacks units that no other copy has, so viewers get an error in place of the end.
+  void set_truncated(bool is_truncated) { is_truncated_ = is_truncated; }
+
  private:
   struct Subscription {
     Link* link = nullptr;
@@ -60,7 +63,7 @@ class OutputStreams {
   BundleIndex find_delayed_join_bundle() const;
   void send(Subscription& subscription, const Release& release);
   void accept(Subscription& subscription);
-  static void send_end(Subscription& subscription, OutputEnded message);
+  void send_end(Subscription& subscription, OutputEnded message) const;
   /// Returns true once `subscription` has all bundles up to `commit_index`.
   bool catch_up(Subscription& subscription, LogIndex commit_index);
   bool start_replay(Subscription& subscription, LogIndex commit_index);
@@ -73,6 +76,7 @@ class OutputStreams {
   BundleIndex last_join_bundle_;
   const Duration max_output_delay_;
   std::function<void()> request_flush_;
+  bool is_truncated_ = false;
   SlidingWindow<std::pair<LogIndex, Release>> uncommitted_;
   std::vector<Subscription> subscriptions_;
 };

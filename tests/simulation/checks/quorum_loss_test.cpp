@@ -15,14 +15,6 @@ class QuorumLossTest : public ScriptedRunTest {
     plan.workloads.front().source.keyframe_interval = 10s;
   }
 
-  void erase_disks(const std::vector<SimulatedNode*>& mergers) {
-    for (SimulatedNode* merger : mergers) SimulatedCluster::kill_node(*merger);
-    for (SimulatedNode* merger : mergers) {
-      get_cluster().wipe_node(*merger);
-      get_cluster().start_node(*merger);
-    }
-  }
-
   /// Returns the number of bundles that a pinned viewer gets within two seconds.
   size_t count_bundles(const Cursor& cursor) {
     size_t bundle_count = 0;
@@ -470,37 +462,13 @@ TEST_F(QuorumLossTest, AHolderThatNeverReceivedTheLogIsNoLastCopy) {
   const auto list_holders = [&] {
     return list_remaining_holders(*directory.find_channel(ChannelId{1}), directory.get_nodes());
   };
-  ASSERT_EQ(list_holders().size(), 2);
+  ASSERT_EQ(list_holders().size(), replication_factor);
   erase_disks({replicas[0]});
   get_network().heal_partitions();
   run_for(5s);
   EXPECT_TRUE(list_holders().empty());
   EXPECT_EQ(directory.find_channel(ChannelId{1})->last_copy, NodeId::none);
   EXPECT_EQ(directory.find_channel(ChannelId{1})->state, ChannelState::ended);
-}
-
-TEST_F(QuorumLossTest, APartialCopyDoesNotReplaceALostLastCopy) {
-  plan.cluster.node_counts[Role::merger] = 8;
-  start_run();
-  const std::vector<SimulatedNode*> replicas = list_replicas();
-  erase_disks({replicas[1], replicas[2]});
-  run_for(5s);
-  const Directory& directory = *get_cluster().list_nodes(Role::edge).front()->process->directory;
-  std::vector<NodeId> spares =
-      list_remaining_holders(*directory.find_channel(ChannelId{1}), directory.get_nodes());
-  ASSERT_EQ(directory.find_channel(ChannelId{1})->last_copy, replicas[0]->data.id);
-  std::erase(spares, replicas[0]->data.id);
-  ASSERT_EQ(spares.size(), 1);
-  SimulatedNode& spare = *get_cluster().find_node(spares.front());
-  SimulatedCluster::kill_node(spare);
-  std::deque<LogEntry>& entries = spare.data.disk.replicas.at(ChannelId{1}).entries;
-  ASSERT_GT(entries.size(), 1);
-  entries.resize(entries.size() / 2);
-  erase_disks({replicas[0]});
-  get_cluster().start_node(spare);
-  run_for(5s);
-  EXPECT_EQ(directory.find_channel(ChannelId{1})->last_copy, NodeId::none);
-  EXPECT_TRUE(list_remaining_holders(*directory.find_channel(ChannelId{1}), directory.get_nodes()).empty());
 }
 
 TEST_F(QuorumLossTest, RestartsBeforeAWipeAndAfterItsRepairExcuseNoSalvage) {

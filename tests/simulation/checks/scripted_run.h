@@ -47,6 +47,14 @@ class ScriptedRunTest : public testing::Test {
     return nodes;
   }
 
+  void erase_disks(const std::vector<SimulatedNode*>& mergers) {
+    for (SimulatedNode* merger : mergers) SimulatedCluster::kill_node(*merger);
+    for (SimulatedNode* merger : mergers) {
+      get_cluster().wipe_node(*merger);
+      get_cluster().start_node(*merger);
+    }
+  }
+
   void expect_live_viewer(Duration max_gap) {
     EXPECT_FALSE(get_live_viewer().is_finished);
     EXPECT_GT(get_live_viewer().last_bundle_time, run->get_simulation().get_time() - 100ms);

@@ -253,7 +253,7 @@ void ChannelWorkload::handle_viewer_end(ViewerRecord& record, const std::optiona
   record.is_finished = true;
   if (!error) return;
   record.has_expired = (error->code == ErrorCode::cursor_expired &&
-                        (may_have_expired(record.cursor_time) ||
+                        (may_have_expired(record.cursor_time) || is_end_lost(record.history.incarnation) ||
                          is_bundle_lost(record.viewer->get_cursor().value_or(Cursor{})))) ||
                        (error->code == ErrorCode::unknown_channel && may_channel_be_removed());
   if (record.has_expired) return;
@@ -276,6 +276,20 @@ bool ChannelWorkload::is_bundle_lost(const Cursor& cursor) const {
   };
   return cluster_.count_wiped_replicas(cursor.incarnation) >= 2 &&
          std::ranges::none_of(cluster_.get_nodes(), can_replay);
+}
+
+bool ChannelWorkload::is_end_lost(ChannelId incarnation) const {
+  return std::ranges::any_of(cluster_.get_nodes(), [&](const SimulatedNode& merger) {
+    const ChannelEntry* entry = merger.process && merger.process->directory
+                                    ? merger.process->directory->find_channel(incarnation)
+                                    : nullptr;
+    if (entry == nullptr || entry->last_copy != merger.data.id || !entry->has_lost_majority) return false;
+    return std::ranges::none_of(cluster_.get_nodes(), [&](const SimulatedNode& node) {
+      const auto found = node.data.disk.replicas.find(incarnation);
+      return found != node.data.disk.replicas.end() &&
+             found->second.get_last_entry() >= EntryId{entry->final_term, entry->final_index};
+    });
+  });
 }
 
 bool ChannelWorkload::may_have_expired(Duration start_time) const {

@@ -4,6 +4,7 @@
 
 #include "adapters/directory/control_link.h"
 #include "adapters/directory/operator_settings.h"
+#include "base/core/channel_settings.h"
 #include "base/core/timing.h"
 #include "roles/coordinator/admission/admission.h"
 #include "roles/coordinator/admission/reservation_change.h"
@@ -59,7 +60,9 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
   const bool is_live = latest != nullptr && latest->state == ChannelState::live;
   if (is_live && latest->id != lost_incarnation) {
     const ChannelId id = latest->id;
-    const auto refusal = latest->config ? raise_reservation(state_, id, request) : std::nullopt;
+    // The ingest refuses a request with other settings, or waits for the end of this stream.
+    const bool is_takeover = latest->config && !describe_conflict(request, *latest->config);
+    const auto refusal = is_takeover ? raise_reservation(state_, id, request) : std::nullopt;
     return refusal ? on_open(*refusal) : on_open(id);
   }
   if (queued_names_.size() >= max_queued_start_count) {
@@ -155,11 +158,15 @@ AdminReply ChannelLifecycle::end_channel(const std::string& name) {
     cancel_start(name, make_operator_end_error());
   if (starts_.contains(name)) return {AdminOutcome::conflict, "the channel is still starting"};
   if (latest = view.find_channel_by_name(name); latest != nullptr) {
-    ChannelEntry channel = *latest;
-    channel.is_ended_by_operator = true;
-    channel.is_interrupted = false;
-    state_.put_channel(channel);
-    stop_channel(channel.id, "an operator requested it");
+    // An earlier entry of the name can outlast the latest one.
+    for (const auto& [id, entry] : view.get_channels()) {
+      if (entry.name != name) continue;
+      ChannelEntry channel = entry;
+      channel.is_ended_by_operator = true;
+      channel.is_interrupted &= id != latest->id;
+      state_.put_channel(std::move(channel));
+    }
+    stop_channel(latest->id, "an operator requested it");
   }
   return {AdminOutcome::ok, fmt::format("channel {:?} is stopping", name)};
 }
@@ -207,6 +214,7 @@ void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
   };
   std::vector<std::pair<ChannelId, std::string_view>> failed_starts;
   std::vector<ChannelId> expired;
+  const Duration elapsed = state_.now() - std::exchange(last_check_time_, state_.now());
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
     const Duration age = state_.now() - state_.get_status(id).state_time;
     if (channel.state == ChannelState::starting) {
@@ -224,9 +232,12 @@ void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
           (channel.is_interrupted ||
            (channel.config &&
             get_operator_settings(&channel, channel.config->request.format) != OperatorSettings{}));
-      if (age >= retention && (!awaits_publisher || age >= publisher_timeout)) expired.push_back(id);
+      Duration& unavailable_time = state_.get_status(id).unavailable_time;
+      if (last_copies_.is_output_unavailable(channel)) unavailable_time += elapsed;
+      if (age - unavailable_time >= retention && (!awaits_publisher || age >= publisher_timeout))
+        expired.push_back(id);
     }
-    if (channel.last_copy != NodeId::none || is_lost(channel.replicas.front()))
+    if (channel.last_copy != NodeId::none || channel.is_log_lost || is_lost(channel.replicas.front()))
       last_copies_.check_channel(channel);
   }
   last_copies_.expire_reports();

@@ -73,6 +73,7 @@ class ChannelLifecycle {
   std::deque<std::string> queued_names_;
   /// The queued starts wait for load reports, so only check_timeouts() examines them again.
   bool is_pacing_ = false;
+  Instant last_check_time_ = state_.now();
 };
 
 }  // namespace tracksplit

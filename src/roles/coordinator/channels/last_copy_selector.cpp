@@ -2,25 +2,18 @@
 
 #include <fmt/format.h>
 
+#include "adapters/directory/control_link.h"
 #include "adapters/directory/orphans.h"
 
 namespace tracksplit {
 namespace {
 
+constexpr uint16_t min_provisional_copy_version = 4;
 /// A replica that has stopped reporting may have a leader again.
 constexpr Duration report_lifetime = 3 * orphan_report_interval;
 
 bool has_pending_output(const ChannelEntry& channel) {
   return channel.state == ChannelState::live || channel.state == ChannelState::stopping;
-}
-
-/// Whether the best of the remaining `holders` lacks entries that only a lost merger had.
-bool is_incomplete_copy(const OrphanReport& report, const ChannelEntry& channel,
-                        const std::vector<NodeId>& holders) {
-  if (channel.state == ChannelState::live) return false;
-  return report.last_index == LogIndex{} || (!contains_node(holders, channel.last_copy) &&
-                                             std::pair(report.last_term, report.last_index) <
-                                                 std::pair(channel.final_term, channel.final_index));
 }
 
 }  // namespace
@@ -40,49 +33,90 @@ const OrphanReport* LastCopySelector::find_report(const ChannelEntry& channel, N
   return is_valid ? &found->second.report : nullptr;
 }
 
+LastCopySelector::Survey LastCopySelector::survey_holders(const ChannelEntry& channel,
+                                                          const std::vector<NodeId>& holders) const {
+  Survey survey;
+  for (const NodeId merger : holders) {
+    if (const OrphanReport* report = find_report(channel, merger)) {
+      if (survey.best_report == nullptr || *report > *survey.best_report ||
+          (*report == *survey.best_report && merger == channel.last_copy))
+        std::tie(survey.best_holder, survey.best_report) = std::pair(merger, report);
+      continue;
+    }
+    survey.has_all_reports = false;
+    // A connected merger that sends no report has a leader. The live viewers of an interrupted incarnation
+    // wait for its last copy, so they cannot wait until a silent merger is disconnected.
+    const NodeStatus& status = state_.get_status(merger);
+    const bool is_silent = status.report_time < state_.now() - report_lifetime;
+    survey.has_leader |= status.is_connected && !(is_silent && channel.is_interrupted);
+  }
+  return survey;
+}
+
+bool LastCopySelector::are_nodes_upgraded() const {
+  return std::ranges::all_of(state_.get_view().get_nodes(), [](const auto& item) {
+    const NodeEntry& node = item.second;
+    return node.protocol_version >= min_provisional_copy_version || is_processor(node.role) ||
+           node.state == NodeState::down || node.state == NodeState::lost;
+  });
+}
+
+NodeId LastCopySelector::choose_last_copy(const ChannelEntry& channel, const std::vector<NodeId>& holders,
+                                          const Survey& survey) const {
+  const OrphanReport* best = survey.best_report;
+  if (channel.has_lost_majority && !survey.has_all_reports) {
+    // A less current copy must not end the output while a more current one may return.
+    const bool is_complete = best != nullptr && channel.final_index != LogIndex{} &&
+                             !is_partial_copy(channel, best->last_term, best->last_index);
+    const bool is_served =
+        contains_node(holders, channel.last_copy) && state_.get_status(channel.last_copy).is_connected;
+    return is_complete && !is_served ? survey.best_holder : channel.last_copy;
+  }
+  // A new placement invalidates the reports, which must not interrupt the readers of the last copy.
+  const bool awaits_reports = state_.now() - state_.get_status(channel.id).placement_time < report_lifetime;
+  if (awaits_reports && survey.has_leader && copies_.contains({channel.id, channel.last_copy}))
+    return channel.last_copy;
+  if (survey.has_leader || best == nullptr) return NodeId::none;
+  if (!is_last_copy_provisional(channel) || holders.size() == 1) return survey.best_holder;
+  const bool has_lost_merger = has_lost_holder(channel, state_.get_view().get_nodes());
+  if (has_lost_merger && channel.state == ChannelState::ended) return survey.best_holder;
+  // Beside a lost merger, replicas report at once, so those that all run are probably in an election.
+  if (has_lost_merger && survey.has_all_reports) return NodeId::none;
+  // An empty spare has nothing to serve, and an earlier release would stay with a provisional copy.
+  const bool may_serve =
+      best->last_index != LogIndex{} && (survey.best_holder == channel.last_copy || are_nodes_upgraded());
+  return may_serve ? survey.best_holder : NodeId::none;
+}
+
 void LastCopySelector::check_channel(const ChannelEntry& channel) {
   const auto& nodes = state_.get_view().get_nodes();
   if (channel.state == ChannelState::starting) return;
   const std::vector<NodeId> holders = list_remaining_holders(channel, nodes);
   if (holders.empty() && has_pending_output(channel)) {
-    state_.record_event(fmt::format("channel {:?} incarnation={} has ended: all of its mergers are lost",
+    state_.record_event(fmt::format("channel {:?} incarnation={} has ended: every copy of its log is lost",
                                     channel.name, to_integer(channel.id)));
     return state_.interrupt_channel(channel.id, ChannelState::ended);
   }
 
-  NodeId last_copy = NodeId::none;
-  const OrphanReport* best_report = nullptr;
-  bool has_all_reports = true;
-  for (const NodeId merger : holders) {
-    const OrphanReport* report = find_report(channel, merger);
-    if (report != nullptr && (best_report == nullptr || *report > *best_report ||
-                              (*report == *best_report && merger == channel.last_copy)))
-      std::tie(last_copy, best_report) = std::pair(merger, report);
-    if (report != nullptr) continue;
-    has_all_reports = false;
-    // A connected merger that sends no report has a leader.
-    if (!state_.get_status(merger).is_connected) continue;
-    last_copy = NodeId::none;
-    break;
+  const Survey survey = survey_holders(channel, holders);
+  const OrphanReport* best_report = survey.has_all_reports ? survey.best_report : nullptr;
+  if (best_report != nullptr) {
+    // An earlier release would serve a partial copy as if it were complete.
+    const bool is_partial = is_partial_copy(channel, best_report->last_term, best_report->last_index);
+    if (best_report->last_index == LogIndex{} || (is_partial && !are_nodes_upgraded()))
+      return abandon_log(channel, holders);
   }
-  // A less current copy must not end the output while a more current one may return.
-  if (channel.has_lost_majority && !has_all_reports) return;
-  if (has_all_reports && best_report != nullptr && has_lost_holder(channel, nodes) &&
-      is_incomplete_copy(*best_report, channel, holders))
-    return remove_holders(channel, holders);
   // Only a replica itself knows that it cannot vote, so every holder of the most current log is asked.
   const auto reports_no_quorum = [&](NodeId merger) {
     return *find_report(channel, merger) ==
            OrphanReport{best_report->last_term, best_report->last_index, /*has_quorum=*/false};
   };
-  const bool loses_majority = !channel.has_lost_majority && has_all_reports &&
+  const bool loses_majority = !channel.has_lost_majority && survey.has_all_reports &&
                               std::ranges::any_of(holders, reports_no_quorum) &&
                               has_lost_holder(channel, nodes);
-  // A live log with several holders is probably in an election, which a last copy would only prolong for
-  // edges.
-  if (channel.state == ChannelState::live && holders.size() > 1 && !loses_majority) last_copy = NodeId::none;
+  const NodeId last_copy = loses_majority ? survey.best_holder : choose_last_copy(channel, holders, survey);
   const bool has_new_end = (channel.has_lost_majority || loses_majority) && best_report != nullptr &&
-                           std::pair(best_report->last_term, best_report->last_index) !=
+                           std::pair(best_report->last_term, best_report->last_index) >
                                std::pair(channel.final_term, channel.final_index);
   if (last_copy == channel.last_copy && !loses_majority && !has_new_end) return;
 
@@ -101,14 +135,27 @@ void LastCopySelector::check_channel(const ChannelEntry& channel) {
   if (has_pending_output(channel)) state_.interrupt_channel(channel.id, ChannelState::stopping);
 }
 
-void LastCopySelector::remove_holders(ChannelEntry channel, const std::vector<NodeId>& holders) {
+void LastCopySelector::abandon_log(ChannelEntry channel, const std::vector<NodeId>& holders) {
   std::vector<NodeId> lost_mergers = channel.replicas;
   std::ranges::copy(channel.retiring, std::back_inserter(lost_mergers));
   std::erase_if(lost_mergers, [&](NodeId merger) { return contains_node(holders, merger); });
   const ChannelId id = channel.id;
   channel.last_copy = NodeId::none;
+  channel.is_log_lost = true;
   state_.put_channel(std::move(channel));
-  state_.set_placement(id, {lost_mergers.front()}, {});
+  // An earlier release recognizes the loss only by a placement of lost mergers.
+  if (!lost_mergers.empty()) state_.set_placement(id, {lost_mergers.front()}, {});
+}
+
+bool LastCopySelector::is_output_unavailable(const ChannelEntry& channel) const {
+  const std::vector<NodeId> holders = list_remaining_holders(channel, state_.get_view().get_nodes());
+  if (holders.empty()) return false;
+  const auto is_running = [this](NodeId merger) { return state_.get_status(merger).is_connected; };
+  if (channel.has_lost_majority)
+    return !contains_node(holders, channel.last_copy) || !is_running(channel.last_copy);
+  // A last copy may not know that the end of the output is committed.
+  return channel.last_copy != NodeId::none ||
+         std::ranges::count_if(holders, is_running) < std::min<ptrdiff_t>(std::ssize(holders), 2);
 }
 
 void LastCopySelector::expire_reports() {

@@ -13,6 +13,8 @@ class LastCopySelector {
   /// Call it periodically. It also ends `channel` if no copy of it remains.
   void check_channel(const ChannelEntry& channel);
   void expire_reports();
+  /// Whether a part of the output of the ended `channel` is on a disk, but cannot be read now.
+  bool is_output_unavailable(const ChannelEntry& channel) const;
 
  private:
   struct Copy {
@@ -21,11 +23,25 @@ class LastCopySelector {
     Instant report_time;
   };
 
+  /// What the remaining holders of a channel report.
+  struct Survey {
+    /// The most current reporter, and its report; none and null if nobody reports.
+    NodeId best_holder = NodeId::none;
+    const OrphanReport* best_report = nullptr;
+    bool has_all_reports = true;
+    /// A running holder sends no report.
+    bool has_leader = false;
+  };
+
   /// Returns null unless the report is from the current connection of `merger` and the current placement.
   const OrphanReport* find_report(const ChannelEntry& channel, NodeId merger) const;
-  /// Leaves only a lost merger in the placement. `holders` never received all of the log, and would serve a
-  /// part of the output as if it were complete.
-  void remove_holders(ChannelEntry channel, const std::vector<NodeId>& holders);
+  Survey survey_holders(const ChannelEntry& channel, const std::vector<NodeId>& holders) const;
+  NodeId choose_last_copy(const ChannelEntry& channel, const std::vector<NodeId>& holders,
+                          const Survey& survey) const;
+  /// Whether all nodes can serve or read a provisional or partial last copy.
+  bool are_nodes_upgraded() const;
+  /// Tells viewers that every copy is lost. What the `holders` have cannot be served.
+  void abandon_log(ChannelEntry channel, const std::vector<NodeId>& holders);
 
   ClusterState& state_;
   std::map<std::pair<ChannelId, NodeId>, Copy> copies_;

@@ -30,7 +30,8 @@ constexpr int64_t replica_imbalance_percent = 25;
 constexpr int64_t max_incomplete_count = 4;
 
 bool is_movable(const ChannelEntry& channel) {
-  return channel.state != ChannelState::starting && channel.config && !channel.has_lost_majority;
+  return channel.state != ChannelState::starting && channel.config && !channel.has_lost_majority &&
+         !channel.is_log_lost;
 }
 
 int64_t get_weight(const ChannelEntry& channel) { return compute_replica_demand(*channel.config).weight; }
@@ -80,7 +81,7 @@ void ReplicaMover::plan_moves(bool is_link_state_known) {
   }
   MoveCounts move_counts;
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
-    if (channel.has_lost_majority && channel.config) duplicate_last_copy(channel);
+    if (channel.has_lost_majority && channel.config && !channel.is_log_lost) duplicate_last_copy(channel);
     if (!is_movable(channel)) continue;
     adopt_leader(channel);
     evacuate_leader(channel, move_counts);
@@ -180,9 +181,9 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
   const bool has_sole_voter =
       list_remaining_holders(channel, state_.get_view().get_nodes()) == std::vector{channel.last_copy};
   const bool has_one_holder = count_running_holders(channel) < 2;
-  // Once the broadcast has moved on, a new holder copies the acknowledged units that were never output.
-  const bool needs_copy = has_one_holder && !has_sole_voter && channel.is_interrupted &&
-                          channel.state == ChannelState::stopping && channel.last_copy != NodeId::none &&
+  // Once the broadcast has moved on or ended, new holders copy the log.
+  const bool needs_copy = count_running_holders(channel) < std::ssize(channel.replicas) && !has_sole_voter &&
+                          channel.state != ChannelState::live && channel.last_copy != NodeId::none &&
                           is_running(channel.last_copy);
   if (has_one_holder && !has_sole_voter && !needs_copy) return;
   // A log with two voters may be adding two members, and its placement never settles while one has failed.
@@ -200,7 +201,10 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
 void ReplicaMover::duplicate_last_copy(const ChannelEntry& channel) {
   const auto failed =
       std::ranges::find_if(channel.replicas, [this](NodeId merger) { return has_failed(merger); });
-  if (failed == channel.replicas.end() || count_running_holders(channel) != 1) return;
+  const int64_t running_count = count_running_holders(channel);
+  if (failed == channel.replicas.end() || running_count == 0 ||
+      std::cmp_greater_equal(running_count, replication_factor))
+    return;
   const NodeId target = choose_replacement(state_, channel, *failed, incoming_counts_);
   if (target != NodeId::none) move_replica(channel, *failed, target);
 }

@@ -1,0 +1,213 @@
+#include "adapters/directory/orphans.h"
+#include "protocol/peer/stream_messages.h"
+#include "simulation/checks/scripted_run.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr ChannelId first_incarnation{1};
+
+class LastCopyTest : public ScriptedRunTest {
+ protected:
+  struct Reading {
+    size_t bundle_count = 0;
+    bool is_finished = false;
+    std::optional<Error> error;
+  };
+
+  /// Returns what a pinned viewer gets within two seconds.
+  Reading read_output(BundleIndex first_bundle = 0) {
+    Reading reading;
+    const Viewer viewer(get_workload().get_viewer_host(),
+                        {.addresses = get_cluster().list_client_addresses(Role::edge),
+                         .channel = "news",
+                         .cursor = Cursor{first_incarnation, first_bundle},
+                         .pin_incarnation = true},
+                        {.on_bundle = [&](const Bundle&) { ++reading.bundle_count; },
+                         .on_finished =
+                             [&](const std::optional<Error>& error) {
+                               reading.is_finished = true;
+                               reading.error = error;
+                             }});
+    run_for(2s);
+    return reading;
+  }
+
+  /// Empties the caches of the edges.
+  void restart_edges() {
+    for (SimulatedNode* edge : get_cluster().list_nodes(Role::edge)) {
+      SimulatedCluster::kill_node(*edge);
+      get_cluster().start_node(*edge);
+    }
+    run_for(1s);
+  }
+
+  const Directory& get_directory() {
+    return *get_cluster().list_nodes(Role::ingest).front()->process->directory;
+  }
+  const ChannelEntry* find_entry() { return get_directory().find_channel(first_incarnation); }
+  size_t count_live_bundles() { return get_workload().get_viewers().front().bundle_count; }
+
+  std::vector<SimulatedNode*> list_holders() {
+    std::vector<SimulatedNode*> holders;
+    for (const NodeId id : list_remaining_holders(*find_entry(), get_directory().get_nodes()))
+      holders.push_back(get_cluster().find_node(id));
+    return holders;
+  }
+
+  /// Erases the followers, and returns the leader once spares have copied its log.
+  SimulatedNode& lose_majority() {
+    plan.cluster.node_counts[Role::merger] = 8;
+    start_run();
+    const std::vector<SimulatedNode*> replicas = list_replicas();
+    erase_disks({replicas[1], replicas[2]});
+    run_for(5s);
+    EXPECT_EQ(find_entry()->last_copy, replicas[0]->data.id);
+    return *replicas[0];
+  }
+};
+
+TEST_F(LastCopyTest, EndedShowIsServedAndKeptWhileItsMajorityIsDown) {
+  plan.cluster.node_counts[Role::merger] = 3;
+  plan.cluster.policy.retention = 10s;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  get_workload().end_stream();
+  run_for(2s);
+  for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
+  run_for(20s);
+  restart_edges();
+  const Reading reading = read_output();
+  EXPECT_EQ(reading.bundle_count, count_live_bundles());
+  EXPECT_TRUE(reading.is_finished && !reading.error);
+
+  for (const size_t index : {0, 1}) get_cluster().start_node(*replicas[index]);
+  run_for(12s);
+  EXPECT_EQ(find_entry(), nullptr);
+}
+
+TEST_F(LastCopyTest, EndedShowDoesNotExpireWhileAllOfItsMergersAreDown) {
+  plan.cluster.policy.retention = 10s;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  get_workload().end_stream();
+  run_for(2s);
+  for (SimulatedNode* merger : replicas) SimulatedCluster::kill_node(*merger);
+  run_for(20s);
+  for (SimulatedNode* merger : replicas) get_cluster().start_node(*merger);
+  restart_edges();
+  EXPECT_EQ(read_output().bundle_count, count_live_bundles());
+}
+
+TEST_F(LastCopyTest, SparesCopyAnEndedShowWithoutAQuorum) {
+  plan.cluster.node_counts[Role::merger] = 5;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  get_workload().end_stream();
+  run_for(2s);
+  for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
+  run_for(8s);
+  SimulatedCluster::kill_node(*replicas[2]);
+  restart_edges();
+  run_for(1s);
+  EXPECT_GT(read_output().bundle_count, count_live_bundles() / 2);
+  EXPECT_GT(read_output(first_salvage_bundle).bundle_count, 0);
+}
+
+/// The parameter is the index of the replica that remains; 0 is the leader.
+class LiveLastCopyTest : public LastCopyTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(RemainingReplica, LiveLastCopyTest, testing::Values(0, 1));
+
+TEST_P(LiveLastCopyTest, ServesWithoutASuccessorAndYieldsToALeaderWithoutACoordinator) {
+  plan.cluster.node_counts[Role::merger] = 3;
+  start_run();
+  std::vector<SimulatedNode*> majority = list_replicas();
+  majority.erase(majority.begin() + GetParam());
+  for (SimulatedNode* merger : majority) SimulatedCluster::kill_node(*merger);
+  run_for(4s);
+  restart_edges();
+  EXPECT_GE(read_output().bundle_count, count_live_bundles() - 2);
+  EXPECT_GT(read_output(first_salvage_bundle).bundle_count, 0);
+
+  for (SimulatedNode* coordinator : get_cluster().list_nodes(Role::coordinator)) coordinator->host.pause();
+  for (SimulatedNode* merger : majority) get_cluster().start_node(*merger);
+  run_for(10s);
+  ASSERT_NE(find_entry()->last_copy, NodeId::none);
+  expect_live_viewer(20s);
+  for (SimulatedNode* coordinator : get_cluster().list_nodes(Role::coordinator)) coordinator->host.resume();
+  run_for(5s);
+  EXPECT_EQ(find_entry()->last_copy, NodeId::none);
+  finish_run();
+}
+
+TEST_F(LastCopyTest, MajorityThatOnlyTheCoordinatorAndOneReplicaCannotReachStaysOnAir) {
+  plan.cluster.node_counts[Role::merger] = 3;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  std::vector<SimulatedNode*> outside = get_cluster().list_nodes(Role::coordinator);
+  outside.push_back(replicas[2]);
+  for (const SimulatedNode* node : outside) {
+    for (const size_t index : {0, 1}) get_network().partition(node->host, replicas[index]->host);
+  }
+  run_for(8s);
+  ASSERT_EQ(find_entry()->last_copy, replicas[2]->data.id);
+  expect_live_viewer(500ms);
+  get_network().heal_partitions();
+  run_for(3s);
+  finish_run();
+}
+
+TEST_F(LastCopyTest, SpareServesAfterTheLastReplicaAndAnotherSpareFailTogether) {
+  SimulatedNode& last_replica = lose_majority();
+  const size_t salvage_count = read_output(first_salvage_bundle).bundle_count;
+  std::vector<SimulatedNode*> spares = list_holders();
+  std::erase(spares, &last_replica);
+  for (SimulatedNode* merger : {&last_replica, spares.front()}) SimulatedCluster::kill_node(*merger);
+  restart_edges();
+  run_for(2s);
+  const Reading reading = read_output();
+  EXPECT_GT(reading.bundle_count, 60);
+  EXPECT_TRUE(reading.is_finished && !reading.error);
+  EXPECT_EQ(read_output(first_salvage_bundle).bundle_count, salvage_count);
+}
+
+TEST_F(LastCopyTest, PartialCopyIsServedAndEndsWithAnError) {
+  SimulatedNode& last_replica = lose_majority();
+  const size_t complete_count = read_output().bundle_count;
+  std::vector<SimulatedNode*> spares = list_holders();
+  std::erase(spares, &last_replica);
+  for (SimulatedNode* spare : spares) {
+    SimulatedCluster::kill_node(*spare);
+    std::deque<LogEntry>& entries = spare->data.disk.replicas.at(first_incarnation).entries;
+    entries.resize(entries.size() * 3 / 4);
+  }
+  erase_disks({&last_replica});
+  for (SimulatedNode* spare : spares) get_cluster().start_node(*spare);
+  restart_edges();
+  run_for(4s);
+  for (const BundleIndex first_bundle : {BundleIndex{0}, first_salvage_bundle}) {
+    const Reading reading = read_output(first_bundle);
+    EXPECT_GT(reading.bundle_count, 0);
+    EXPECT_LT(reading.bundle_count, complete_count);
+    EXPECT_EQ(reading.error.value().message, "the rest of incarnation=1 is lost");
+  }
+}
+
+TEST_F(LastCopyTest, IncarnationEndsIfAllMergersAreRestoredFromBeforeItsStart) {
+  plan.faults.exceeds_durability_promise = true;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  get_workload().get_publisher_host().pause();
+  for (SimulatedNode* merger : replicas) SimulatedCluster::kill_node(*merger);
+  for (SimulatedNode* merger : replicas) {
+    merger->data.disk.replicas.clear();
+    get_cluster().start_node(*merger);
+  }
+  restart_edges();
+  run_for(3s);
+  EXPECT_EQ(find_entry()->state, ChannelState::ended);
+  EXPECT_EQ(read_output().error.value().message, "every copy of incarnation=1 is lost");
+}
+
+}  // namespace
+}  // namespace tracksplit
