@@ -26,6 +26,15 @@ ScannedSegment scan_segment(const std::filesystem::path& directory, SegmentId se
   return {std::move(buffer), std::move(records), scanner.get_damaged_range_count()};
 }
 
+void erase_tail(const File& file, size_t offset) {
+  try {
+    file.erase_from(offset);
+  } catch (const std::system_error&) {
+    // A sparse file on a full disk cannot be overwritten.
+    file.truncate(offset);
+  }
+}
+
 /// Rebuilds the replicas from records in log order. Each replica follows its own chain of records, so damage
 /// stops only the replicas that lost a record, each at its last record before the loss.
 class LogReplayer {
@@ -154,7 +163,7 @@ RecoveredLog recover_log(const std::filesystem::path& directory, SegmentTable& s
   };
   for (size_t count = 0; count <= read_ahead_count; ++count) start_next_scan({});
 
-  size_t last_end_offset = 0;
+  std::vector<size_t> end_offsets;
   for (const SegmentId segment : files) {
     ScannedSegment scanned = scans.front().get();
     scans.pop_front();
@@ -172,21 +181,28 @@ RecoveredLog recover_log(const std::filesystem::path& directory, SegmentTable& s
                                       directory.string(), segment.sequence));
       }
       segments.add_segment(segment);
-      last_end_offset = get_offset(scanned.records.back().address) + scanned.records.back().get_size();
+      end_offsets.push_back(
+          align_to_block(get_offset(scanned.records.back().address) + scanned.records.back().get_size()));
       for (const RecordView& record : scanned.records) replayer.apply_record(record);
     }
     start_next_scan(std::move(scanned.buffer));
   }
   replayer.finish(log);
 
-  // The writer has at most two unsynced segments.
-  if (const auto& used = segments.get_segments(); used.size() > 1)
-    File(directory / format_segment_name(used[used.size() - 2].id), O_WRONLY).sync_data();
-  if (!segments.get_segments().empty()) {
-    const File file(directory / format_segment_name(segments.get_segments().back().id), O_WRONLY);
-    // Each start opens a new segment, so restarts on a full disk would otherwise use up the prepared ones.
-    file.truncate(align_to_block(last_end_offset));
-    file.sync_data();
+  const auto& used = segments.get_segments();
+  for (size_t index = 0; index < used.size(); ++index) {
+    const File file(directory / format_segment_name(used[index].id), O_WRONLY);
+    // Each start opens a new segment, so restarts would use up the prepared ones unless the unused end of the
+    // last one is released. On a full disk, however, another program may take that space for good.
+    const bool is_last = index + 1 == used.size();
+    if (log.unused_segments.empty() ||
+        (is_last && std::filesystem::space(directory).available >= file.get_size())) {
+      file.truncate(end_offsets[index]);
+    } else if (is_last) {
+      erase_tail(file, end_offsets[index]);
+    }
+    // The writer has at most two unsynced segments.
+    if (index + 2 >= used.size()) file.sync_data();
   }
   return log;
 }

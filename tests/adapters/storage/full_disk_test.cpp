@@ -22,6 +22,22 @@ class FullDiskTest : public LogFixture, public testing::WithParamInterface<uint6
     return ::mount("tmpfs", directory.get_path().c_str(), "tmpfs", 0, "size=1m") == 0;
   }
 
+  void run_on_small_file_system(const std::function<void()>& body) {
+    options.min_free_size = GetParam();
+    const auto run_in_child = [&] {
+      if (!mount_small_file_system()) std::_Exit(unsupported_exit_code);
+      body();
+      std::_Exit(HasFailure() ? EXIT_FAILURE : EXIT_SUCCESS);
+    };
+    bool is_supported = true;
+    const auto is_accepted = [&](int status) {
+      is_supported = !testing::ExitedWithCode(unsupported_exit_code)(status);
+      return status == 0 || !is_supported;
+    };
+    EXPECT_EXIT(run_in_child(), is_accepted, "");
+    if (!is_supported) GTEST_SKIP() << "this system allows no mount in a user namespace";
+  }
+
   void fill_and_recover() {
     reopen_log();
     log->reset_replica(first_channel, make_config("first"), make_state(Term{1}));
@@ -56,19 +72,25 @@ class FullDiskTest : public LogFixture, public testing::WithParamInterface<uint6
 };
 
 TEST_P(FullDiskTest, IsCongestedBeforeAWriteFailsAndResumesAfterRetention) {
-  options.min_free_size = GetParam();
-  const auto run_in_child = [&] {
-    if (!mount_small_file_system()) std::_Exit(unsupported_exit_code);
-    fill_and_recover();
-    std::_Exit(HasFailure() ? EXIT_FAILURE : EXIT_SUCCESS);
-  };
-  bool is_supported = true;
-  const auto is_accepted = [&](int status) {
-    is_supported = !testing::ExitedWithCode(unsupported_exit_code)(status);
-    return status == 0 || !is_supported;
-  };
-  EXPECT_EXIT(run_in_child(), is_accepted, "");
-  if (!is_supported) GTEST_SKIP() << "this system allows no mount in a user namespace";
+  run_on_small_file_system([this] { fill_and_recover(); });
+}
+
+TEST_P(FullDiskTest, RestartsKeepTheSpaceThatAnotherProgramWouldTake) {
+  run_on_small_file_system([this] {
+    reopen_log();
+    wait_for_sync(log->reset_replica(first_channel, make_config("first"), make_state(Term{1})));
+    wait_until(
+        [&] { return std::ssize(list_segments(options.directory)) > SegmentPool::min_prepared_count; });
+    log.reset();
+    const size_t file_count = list_segments(options.directory).size();
+    for (int count = 0; count < 2; ++count) {
+      std::ofstream(directory.get_path() / "filler", std::ios::app) << std::string(1 << 20, 'x');
+      EXPECT_EQ(reopen_log().size(), 1);
+      log.reset();
+      EXPECT_EQ(std::filesystem::space(directory.get_path()).available, 0);
+    }
+    EXPECT_EQ(list_segments(options.directory).size(), file_count);
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(Reserves, FullDiskTest, testing::Values(0, 128 << 10));
