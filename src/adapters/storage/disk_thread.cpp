@@ -3,19 +3,13 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
-#include <csignal>
-
+#include "base/core/helper_thread.h"
 #include "base/core/time_slice.h"
 
 namespace tracksplit::storage {
 
 std::jthread start_disk_thread(const char* name, std::function<void()> body) {
-  // The new thread inherits the mask, which leaves no moment at which it could take a signal.
-  sigset_t all_signals;
-  sigset_t caller_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &caller_signals);
-  std::jthread thread([name, body = std::move(body)] {
+  return start_helper_thread([name, body = std::move(body)] {
     pthread_setname_np(pthread_self(), name);
     request_short_time_slices();
     try {
@@ -26,8 +20,6 @@ std::jthread start_disk_thread(const char* name, std::function<void()> body) {
       std::_Exit(EXIT_FAILURE);
     }
   });
-  pthread_sigmask(SIG_SETMASK, &caller_signals, nullptr);
-  return thread;
 }
 
 DiskTaskQueue::DiskTaskQueue(const char* thread_name)

@@ -3,8 +3,12 @@
 #include <fmt/chrono.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
+
+#include "base/core/queued_log_sink.h"
 
 namespace tracksplit {
 namespace {
@@ -71,7 +75,12 @@ std::string format_log_line(LogFormat format, std::string_view time, std::string
 }
 
 void configure_logging(const std::string& node_name, const std::string& level, LogFormat format) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(node_name));
+  // A file has no reader that could stop, and keeps the last lines of a process that is killed.
+  struct stat status {};
+  const bool is_file = ::fstat(STDERR_FILENO, &status) == 0 && S_ISREG(status.st_mode);
+  spdlog::set_default_logger(is_file ? spdlog::stderr_logger_mt(node_name)
+                                     : spdlog::create<QueuedLogSink>(node_name, STDERR_FILENO));
+  spdlog::flush_on(spdlog::level::critical);
   spdlog::set_formatter(std::make_unique<LineFormatter>(format));
   spdlog::set_level(spdlog::level::from_str(level));
 }

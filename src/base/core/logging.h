@@ -13,7 +13,7 @@ enum class LogFormat : uint8_t { text, json };
 std::string format_log_line(LogFormat format, std::string_view time, std::string_view level,
                             std::string_view node_name, std::string_view message);
 
-/// Sends spdlog's default logger to standard error.
+/// Sends spdlog's default logger to standard error. A reader that stops costs lines, and blocks no caller.
 void configure_logging(const std::string& node_name, const std::string& level, LogFormat format);
 
 }  // namespace tracksplit
