@@ -98,6 +98,31 @@ WriteTicket SimulatedLogStore::write_history(ChannelId channel, LogIndex first_i
                         .entries = decode_entries(entries)});
 }
 
+WriteTicket SimulatedLogStore::rewrite_entries(ChannelId channel, LogIndex first_index,
+                                               const EncodedEntries& entries) {
+  return enqueue_write({.kind = Write::Kind::rewrite,
+                        .channel = channel,
+                        .first_index = first_index,
+                        .entries = decode_entries(entries)});
+}
+
+std::vector<LogRange> SimulatedLogStore::take_damaged_ranges(ChannelId channel) {
+  auto ranges = damaged_ranges_.extract(channel);
+  return ranges ? std::move(ranges.mapped()) : std::vector<LogRange>();
+}
+
+bool SimulatedLogStore::detect_damage(ChannelId channel, LogIndex index) {
+  const auto is_rewriting = [&](const Write& write) {
+    return write.kind == Write::Kind::rewrite && write.channel == channel && write.first_index <= index &&
+           index < write.first_index + write.entries.size();
+  };
+  if (!disk_.replicas.at(channel).damaged_indexes.contains(index) ||
+      std::ranges::any_of(unsynced_writes_, is_rewriting))
+    return false;
+  damaged_ranges_[channel].push_back({index, index});
+  return true;
+}
+
 void SimulatedLogStore::remove_replica(ChannelId channel) {
   enqueue_write({.kind = Write::Kind::remove, .channel = channel});
 }
@@ -111,11 +136,12 @@ void SimulatedLogStore::read(ChannelId channel, LogIndex first_index, size_t max
     LogIndex end_index = replica.get_first_index() + replica.entries.size();
     // Entries that an unsynced write discards are already gone for the caller.
     for (const Write& write : unsynced_writes_) {
-      if (write.channel == channel && write.kind != Write::Kind::state)
+      if (write.channel == channel && write.kind != Write::Kind::state && write.kind != Write::Kind::rewrite)
         end_index = std::min(end_index, write.first_index);
     }
     size_t size = 0;
     for (LogIndex index = first_index; index < end_index && (entries.empty() || size < max_size); ++index) {
+      if (detect_damage(channel, index)) break;
       entries.push_back(replica.entries[index - replica.get_first_index()]);
       size += get_encoded_size(entries.back());
     }
@@ -133,7 +159,7 @@ void SimulatedLogStore::read_history(ChannelId channel, LogIndex first_index, Lo
   for (LogIndex index = last_index; is_synced && index >= first_index && size <= max_size; --index) {
     const LogEntry* entry =
         disk_.replicas.contains(channel) ? disk_.replicas.at(channel).find_entry(index) : nullptr;
-    if (entry == nullptr) break;
+    if (entry == nullptr || detect_damage(channel, index)) break;
     size += get_encoded_size(entries.emplace_back(*entry));
   }
   std::ranges::reverse(entries);
@@ -229,6 +255,15 @@ void SimulatedLogStore::apply_write(Write& write) {
   TRACKSPLIT_CHECK(disk_.replicas.contains(write.channel));
   SimulatedDisk::Replica& replica = disk_.replicas.at(write.channel);
   const LogIndex first_index = replica.get_first_index();
+  if (write.kind == Write::Kind::rewrite) {
+    for (const LogEntry& entry : write.entries) {
+      const LogEntry* original = replica.find_entry(write.first_index);
+      TRACKSPLIT_CHECK(original != nullptr &&
+                       encode_to_bytes(*original).as_text() == encode_to_bytes(entry).as_text());
+      replica.damaged_indexes.erase(write.first_index++);
+    }
+    return;
+  }
   if (write.kind == Write::Kind::state) {
     for (LogEntry& entry : write.entries) {
       if (replica.find_entry(write.first_index) == nullptr) replica.size += get_encoded_size(entry);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "adapters/storage/bandwidth_detector.h"
 #include "base/net/runtime.h"
@@ -20,6 +21,8 @@ struct SimulatedDisk {
     std::deque<LogEntry> entries;
     /// The entries of state.fragments.
     std::map<LogIndex, LogEntry> fragment_entries;
+    /// Reads of these entries fail until they are rewritten.
+    std::set<LogIndex> damaged_indexes;
     /// The encoded size of all these entries.
     uint64_t size = 0;
 
@@ -73,6 +76,9 @@ class SimulatedLogStore final : public LogStore {
   WriteTicket append(ChannelId channel, LogIndex first_index, const EncodedEntries& entries) override;
   WriteTicket write_history(ChannelId channel, LogIndex first_index, const EncodedEntries& entries,
                             const ReplicaState& state) override;
+  WriteTicket rewrite_entries(ChannelId channel, LogIndex first_index,
+                              const EncodedEntries& entries) override;
+  std::vector<LogRange> take_damaged_ranges(ChannelId channel) override;
   void remove_replica(ChannelId channel) override;
   void read(ChannelId channel, LogIndex first_index, size_t max_size, ReadPriority priority,
             ReadHandler on_read) override;
@@ -92,7 +98,7 @@ class SimulatedLogStore final : public LogStore {
  private:
   enum class Transfer : uint8_t { read, write };
   struct Write {
-    enum class Kind : uint8_t { reset, state, append, remove };
+    enum class Kind : uint8_t { reset, state, append, rewrite, remove };
 
     Kind kind = Kind::append;
     ChannelId channel = ChannelId::none;
@@ -107,6 +113,8 @@ class SimulatedLogStore final : public LogStore {
     std::vector<LogEntry> entries;
   };
 
+  /// Records the damage if the entry at `index` is damaged, and no rewrite of it is pending.
+  bool detect_damage(ChannelId channel, LogIndex index);
   WriteTicket enqueue_write(Write write);
   void advance_sync();
   void report_sync(WriteTicket ticket);
@@ -139,6 +147,7 @@ class SimulatedLogStore final : public LogStore {
   WriteTicket last_ticket_ = 0;
   WriteTicket synced_ticket_ = 0;
   std::deque<PendingRead> reads_;
+  std::map<ChannelId, std::vector<LogRange>> damaged_ranges_;
   std::unique_ptr<Timer> sync_timer_;
   std::unique_ptr<Timer> early_report_timer_;
   std::unique_ptr<Timer> read_timer_;

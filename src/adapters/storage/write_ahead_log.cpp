@@ -104,7 +104,15 @@ WriteTicket WriteAheadLog::write_history(ChannelId channel, LogIndex first_index
   return writer_.get_end_address();
 }
 
+WriteTicket WriteAheadLog::rewrite_entries(ChannelId channel, LogIndex first_index,
+                                           const EncodedEntries& entries) {
+  TRACKSPLIT_CHECK(first_index + entries.count <= get_replica(channel).get_end_index());
+  write_entries(channel, RecordKind::relocation, first_index, entries);
+  return writer_.get_end_address();
+}
+
 void WriteAheadLog::remove_replica(ChannelId channel) {
+  damaged_ranges_.erase(channel);
   if (replicas_.erase(channel) != 0) write_removal(channel);
 }
 
@@ -122,10 +130,10 @@ void WriteAheadLog::read(ChannelId channel, LogIndex first_index, size_t max_siz
       extents.emplace_back(segments_.get_segment_id(extent.last_record), extent);
     }
   }
-  auto task = [this, priority, extents = std::move(extents), on_read = std::move(on_read)]() mutable {
-    post_to_runtime([entries = read_extents(extents, priority), on_read = std::move(on_read)]() mutable {
-      on_read(std::move(entries));
-    });
+  auto task = [this, channel, priority, extents = std::move(extents),
+               on_read = std::move(on_read)]() mutable {
+    post_to_runtime([entries = read_extents(channel, extents, priority),
+                     on_read = std::move(on_read)]() mutable { on_read(std::move(entries)); });
   };
   is_synced ? read_tasks_.post(std::move(task)) : post_read_task_after_sync(std::move(task));
 }
@@ -138,8 +146,8 @@ void WriteAheadLog::read_history(ChannelId channel, LogIndex first_index, LogInd
     if (extent.last_record >= synced_ticket_) extents.clear();
   }
   history_tasks_.post(
-      [this, last_index, extents = std::move(extents), on_read = std::move(on_read)]() mutable {
-        std::vector<LogEntry> entries = read_extents(extents, ReadPriority::background);
+      [this, channel, last_index, extents = std::move(extents), on_read = std::move(on_read)]() mutable {
+        std::vector<LogEntry> entries = read_extents(channel, extents, ReadPriority::background);
         if (!entries.empty() && extents.front().second.first_index + entries.size() <= last_index)
           entries.clear();
         post_to_runtime([entries = std::move(entries), on_read = std::move(on_read)]() mutable {
@@ -148,13 +156,25 @@ void WriteAheadLog::read_history(ChannelId channel, LogIndex first_index, LogInd
       });
 }
 
-std::vector<LogEntry> WriteAheadLog::read_extents(const std::vector<std::pair<SegmentId, Extent>>& extents,
+std::vector<LogRange> WriteAheadLog::take_damaged_ranges(ChannelId channel) {
+  auto ranges = damaged_ranges_.extract(channel);
+  return ranges ? std::move(ranges.mapped()) : std::vector<LogRange>();
+}
+
+void WriteAheadLog::record_damage(ChannelId channel, const Extent& extent) {
+  ++damaged_range_count_;
+  if (replicas_.contains(channel))
+    damaged_ranges_[channel].push_back({extent.first_index, extent.get_end_index() - 1});
+}
+
+std::vector<LogEntry> WriteAheadLog::read_extents(ChannelId channel,
+                                                  const std::vector<std::pair<SegmentId, Extent>>& extents,
                                                   ReadPriority priority) {
   std::vector<LogEntry> entries;
   for (const auto& [segment, extent] : extents) {
     auto extent_entries = extent_reader_.read_extent(segment, extent, priority);
     if (extent_entries.empty()) {
-      ++damaged_range_count_;
+      post_to_runtime([this, channel, damaged = extent] { record_damage(channel, damaged); });
       break;
     }
     std::ranges::move(extent_entries, std::back_inserter(entries));
@@ -344,8 +364,8 @@ void WriteAheadLog::finish_relocation(const std::vector<ExtentRead>& reads) {
     }
 
     if (read.entries.empty()) {
-      // Unreadable entries must not block reclamation. After a restart the replica ends before them.
-      ++damaged_range_count_;
+      // Unreadable entries must not block reclamation. The replica fetches them from its peers.
+      record_damage(read.channel, current.front());
     } else {
       write_entries(
           read.channel, RecordKind::relocation, first_index,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "adapters/storage/batch_writer.h"
@@ -44,11 +45,14 @@ class WriteAheadLog : public LogStore {
   WriteTicket append(ChannelId channel, LogIndex first_index, const EncodedEntries& entries) override;
   WriteTicket write_history(ChannelId channel, LogIndex first_index, const EncodedEntries& entries,
                             const ReplicaState& state) override;
+  WriteTicket rewrite_entries(ChannelId channel, LogIndex first_index,
+                              const EncodedEntries& entries) override;
   void remove_replica(ChannelId channel) override;
   void read(ChannelId channel, LogIndex first_index, size_t max_size, ReadPriority priority,
             ReadHandler on_read) override;
   void read_history(ChannelId channel, LogIndex first_index, LogIndex last_index, size_t max_size,
                     ReadHandler on_read) override;
+  std::vector<LogRange> take_damaged_ranges(ChannelId channel) override;
   void expect_reads() override { writer_.extend_buffered_writes(); }
   WriteTicket get_synced_ticket() const override { return synced_ticket_; }
   void set_sync_handler(std::function<void()> on_synced) override { on_synced_ = std::move(on_synced); }
@@ -77,9 +81,11 @@ class WriteAheadLog : public LogStore {
   void write_removal(ChannelId channel);
   void write_empty_record() { write_removal(ChannelId::none); }
 
+  void record_damage(ChannelId channel, const storage::Extent& extent);
   /// Runs on a read thread. Returns the entries before the first unreadable extent.
   std::vector<LogEntry> read_extents(
-      const std::vector<std::pair<storage::SegmentId, storage::Extent>>& extents, ReadPriority priority);
+      ChannelId channel, const std::vector<std::pair<storage::SegmentId, storage::Extent>>& extents,
+      ReadPriority priority);
   /// Queues `task` for the read thread once everything that was written so far is synced.
   void post_read_task_after_sync(std::function<void()> task);
   /// Thread-safe. The task is dropped if the log is destroyed first.
@@ -107,7 +113,8 @@ class WriteAheadLog : public LogStore {
   bool has_entries_in_open_segment_ = false;
   bool is_relocating_ = false;
   uint64_t relocated_size_ = 0;
-  std::atomic<uint64_t> damaged_range_count_;
+  uint64_t damaged_range_count_;
+  std::map<ChannelId, std::vector<LogRange>> damaged_ranges_;
   std::unique_ptr<Timer> commit_timer_;
   PeriodicTimer reclaim_timer_;
 

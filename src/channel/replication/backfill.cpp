@@ -4,10 +4,10 @@
 
 namespace tracksplit {
 
-std::vector<NodeId> Backfill::list_holders() const {
-  std::vector<NodeId> holders = list_possible_holders(log_.get_membership(), placement_);
-  std::erase_if(holders,
-                [&](NodeId node) { return node == environment_.self || environment_.is_lost(node); });
+std::vector<NodeId> list_other_holders(const ReplicaEnvironment& environment, const Membership& membership,
+                                       const Placement& placement) {
+  std::vector<NodeId> holders = list_possible_holders(membership, placement);
+  std::erase_if(holders, [&](NodeId node) { return node == environment.self || environment.is_lost(node); });
   return holders;
 }
 
@@ -27,7 +27,7 @@ void Backfill::request_next_chunk(bool is_urgent) {
     absent_holders_.clear();
     is_second_round_ = false;
   }
-  std::vector<NodeId> holders = list_holders();
+  std::vector<NodeId> holders = list_other_holders(environment_, log_.get_membership(), placement_);
   const auto is_absent = [&](NodeId node) { return contains_node(absent_holders_, node); };
   // One round of answers does not prove that an entry is lost:
   // 1. Two voters answer that they lack the entry.

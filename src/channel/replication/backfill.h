@@ -6,6 +6,10 @@
 
 namespace tracksplit {
 
+/// The possible holders of a log, without this node and the lost ones.
+std::vector<NodeId> list_other_holders(const ReplicaEnvironment& environment, const Membership& membership,
+                                       const Placement& placement);
+
 /// Fetches the entries before a log's base, newest first, from all their holders in turn. Those entries are
 /// committed, so it needs no leader and no term.
 class Backfill {
@@ -18,8 +22,6 @@ class Backfill {
   void handle_reply(NodeId peer, const HistoryReply& reply);
 
  private:
-  std::vector<NodeId> list_holders() const;
-
   ReplicaEnvironment& environment_;
   ReplicaLog& log_;
   const Placement& placement_;

@@ -37,6 +37,15 @@ struct ReplicaState {
   }
 };
 
+/// The entries from `first_index` to `last_index`, inclusive.
+struct LogRange {
+  LogIndex first_index{};
+  LogIndex last_index{};
+
+  bool contains(LogIndex index) const { return first_index <= index && index <= last_index; }
+  bool operator==(const LogRange&) const = default;
+};
+
 struct IndexedEntry {
   LogIndex index{};
   LogEntry entry;
@@ -84,6 +93,9 @@ class LogStore {
   /// Writes `entries`, which end at the current base, and then `state`, whose base precedes them.
   virtual WriteTicket write_history(ChannelId channel, LogIndex first_index, const EncodedEntries& entries,
                                     const ReplicaState& state) = 0;
+  /// Writes the stored entries from `first_index` on again. `entries` must equal them.
+  virtual WriteTicket rewrite_entries(ChannelId channel, LogIndex first_index,
+                                      const EncodedEntries& entries) = 0;
   virtual void remove_replica(ChannelId channel) = 0;
 
   /// Reads synced entries from `first_index`: at least one, and about `max_size` bytes at most. The result
@@ -94,6 +106,10 @@ class LogStore {
   /// none if those are not synced yet. It never delays a read().
   virtual void read_history(ChannelId channel, LogIndex first_index, LogIndex last_index, size_t max_size,
                             ReadHandler on_read) = 0;
+
+  /// Returns the entries that were found unreadable since the last call. A read's damage is known before its
+  /// handler runs.
+  virtual std::vector<LogRange> take_damaged_ranges(ChannelId channel) = 0;
 
   /// A hint that a peer is missing the entries that are being written, and will read them later. It lasts
   /// for a second.

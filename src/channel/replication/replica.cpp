@@ -63,7 +63,7 @@ void Replica::send_append_reply(NodeId peer, AppendReply reply) {
   reply.channel = log_.get_channel();
   reply.term = get_term();
   reply.can_lead = !is_recovering() && !environment_.is_draining && !environment_.is_cut_off &&
-                   !environment_.is_store_congested;
+                   !environment_.may_be_cut_off && !environment_.is_store_congested;
   reply.is_complete = is_complete();
   environment_.send(peer, reply);
 }
@@ -92,6 +92,7 @@ void Replica::handle_message(NodeId peer, const AppendReply& message) {
 
 void Replica::handle_message(NodeId peer, const HistoryReply& message) {
   if (backfill_ != nullptr) backfill_->handle_reply(peer, message);
+  if (damage_repair_ != nullptr) damage_repair_->handle_reply(peer, message);
 }
 
 void Replica::handle_read(const LogRead& read, LogSuffix suffix) {
@@ -123,6 +124,13 @@ bool Replica::handle_suspicion_change(NodeId peer) {
 void Replica::handle_tick() {
   if (environment_.is_low_on_space) log_.expire_oldest_checkpoint(environment_.now);
   log_.trim_entries(environment_.now);
+  if (log_.update_damage().empty()) {
+    damage_repair_.reset();
+  } else {
+    if (damage_repair_ == nullptr)
+      damage_repair_ = std::make_unique<DamageRepair>(environment_, log_, placement_);
+    damage_repair_->request_next_range();
+  }
   if (auto* leadership = std::get_if<Leadership>(&state_)) {
     if (!leadership->handle_tick()) become_leaderless(environment_.timing.get_election_timeout());
     return;

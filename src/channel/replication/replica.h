@@ -2,6 +2,7 @@
 
 #include "channel/replication/backfill.h"
 #include "channel/replication/campaign.h"
+#include "channel/replication/damage_repair.h"
 #include "channel/replication/following.h"
 #include "channel/replication/leadership.h"
 #include "channel/replication/recovery.h"
@@ -18,7 +19,7 @@ enum class ReplicaRole : uint8_t { follower, pre_candidate, candidate, leader };
 ///   Following  -> Campaign     when the leader is suspected, fails or hands over
 ///   any state  -> Leaderless   on a later term, a granted vote or the end of a leadership
 ///
-/// Recovery runs beside Leaderless and Following, and Backfill beside any state.
+/// Recovery runs beside Leaderless and Following, and Backfill and DamageRepair beside any state.
 class Replica {
  public:
   Replica(ReplicaEnvironment& environment, ReplicaLog& log);
@@ -34,6 +35,10 @@ class Replica {
   bool is_unverifiable() const { return is_recovering() && recovery_->is_unverifiable(); }
   /// This replica may vote, and has synced all retained history that still exists.
   bool is_complete() const { return !is_recovering() && !log_.is_history_pending(); }
+  /// The entry at `index` is damaged, and a peer may still supply it.
+  bool awaits_repair(LogIndex index) const {
+    return log_.is_damaged(index) && (damage_repair_ == nullptr || !damage_repair_->is_unrepairable(index));
+  }
   /// The leader could not commit without this follower, because another voter is down or lags.
   bool is_needed_by_leader() const;
   Term get_term() const { return log_.get_state().term; }
@@ -108,6 +113,7 @@ class Replica {
   std::optional<Campaign> overdue_election_;
   std::unique_ptr<Recovery> recovery_;
   std::unique_ptr<Backfill> backfill_;
+  std::unique_ptr<DamageRepair> damage_repair_;
   /// The candidate that learns of this replica's vote once the vote is synced.
   NodeId unsent_vote_ = NodeId::none;
   /// The queries that arrived before the link back to their sender was up.

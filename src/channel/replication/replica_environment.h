@@ -14,9 +14,11 @@ namespace tracksplit {
 
 struct PeerState {
   bool is_up = false;
-  /// The peer is up, but has missed a heartbeat or does not hear this node.
+  /// The peer is up, but has missed a heartbeat, does not hear this node or cannot reply.
   bool is_suspected = false;
   bool is_lost = false;
+  /// The peer's own link to this node, which carries its replies, is up too.
+  bool can_reply = true;
   /// Bytes in the send queue of its link.
   size_t queued_size = 0;
 };
@@ -64,6 +66,8 @@ struct ReplicaEnvironment {
   bool is_draining = false;
   /// This node can replicate, but it has lost most nodes of another role.
   bool is_cut_off = false;
+  /// The same, but other nodes may yet find the same. This node takes no leadership, and keeps those it has.
+  bool may_be_cut_off = false;
   ReplicaEffects effects;
   TransferSlots transfer_slots;
   WorkBudget work_budget;

@@ -18,6 +18,8 @@ struct LogWrite {
   LogIndex first_index{};
   EncodedEntries entries;
   std::unique_ptr<ReplicaState> state;
+  /// The entries only take the place of their own unreadable copies.
+  bool is_rewrite = false;
 };
 
 /// One replica's entries, term and vote, without I/O: it keeps recent entries in memory and queues its
@@ -91,6 +93,14 @@ class ReplicaLog {
   /// `is_lost` says that no node holds the entry at the base.
   void set_history_lost(bool is_lost) { is_history_lost_ = is_lost; }
 
+  /// The disk cannot read the entries of `range`.
+  void add_damage(LogRange range);
+  /// Forgets the damage of entries that the log no longer has, and returns the rest in index order.
+  const std::vector<LogRange>& update_damage();
+  bool is_damaged(LogIndex index) const;
+  /// Rewrites the damaged entries that `reply` contains. Returns false if there are none.
+  bool repair_damage(const HistoryReply& reply);
+
   void set_term(Term term, NodeId voted_for);
   void append(const LogEntry& entry);
   /// Makes the log agree with `suffix`. Returns false, with no change, if it lacks the preceding entry.
@@ -119,6 +129,9 @@ class ReplicaLog {
     outline_.prefetch_members();
     pending_writes_.prefetch_back();
   }
+
+ protected:
+  const std::vector<LogRange>& get_damage() const { return damage_; }
 
  private:
   struct Fragment {
@@ -149,6 +162,8 @@ class ReplicaLog {
   LogOutline outline_;
   std::vector<Fragment> fragments_;
   bool is_history_lost_ = false;
+  /// Disjoint, and in index order.
+  std::vector<LogRange> damage_;
 
   LogIndex commit_index_{};
   LogIndex written_index_{};

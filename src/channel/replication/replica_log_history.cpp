@@ -48,7 +48,7 @@ HistoryReply ReplicaLog::make_history_reply(EntryId last_entry, std::span<const 
   const LogOutline* outline = find_outline(last_entry);
   HistoryReply reply{.channel = channel_,
                      .last_entry = last_entry,
-                     .has_entry = outline != nullptr,
+                     .has_entry = outline != nullptr && (!entries.empty() || !is_damaged(last_entry.index)),
                      .expired_index = state_.is_history_missing ? LogIndex{} : get_base_index()};
   const LogIndex base_index = last_entry.index - entries.size();
   if (outline == nullptr || entries.empty()) return reply;

@@ -10,7 +10,9 @@ StoredReplica StoredLog::create(LogStore& store, ChannelId channel, const Channe
 
 void StoredLog::submit_writes() {
   take_writes([this](const LogWrite& write) {
-    if (write.state == nullptr) {
+    if (write.is_rewrite) {
+      tickets_.push_back(store_.rewrite_entries(get_channel(), write.first_index, write.entries));
+    } else if (write.state == nullptr) {
       tickets_.push_back(store_.append(get_channel(), write.first_index, write.entries));
     } else if (write.entries.count == 0) {
       tickets_.push_back(store_.write_state(get_channel(), *write.state));
@@ -29,21 +31,57 @@ void StoredLog::observe_syncs() {
 void StoredLog::read(LogIndex first_index, size_t max_size, ReadPriority priority,
                      std::function<void(LogSuffix)> on_read) const {
   if (is_cached(first_index)) return on_read(get_cached_suffix(first_index, max_size));
-  store_.read(get_channel(), first_index, max_size, priority,
-              lifetime_.guard_callback(
-                  [this, suffix = get_empty_suffix(first_index), truncation_count = get_truncation_count(),
-                   on_read = std::move(on_read)](const std::vector<LogEntry>& entries) mutable {
-                    if (get_truncation_count() == truncation_count) suffix.entries = encode_entries(entries);
-                    on_read(std::move(suffix));
-                  }));
+  start_read({get_empty_suffix(first_index), max_size, priority, get_truncation_count(), std::move(on_read)});
+}
+
+void StoredLog::start_read(Read read) const {
+  const LogIndex first_index = read.get_first_index();
+  read.has_met_damage = is_damaged(first_index);
+  if (read.has_met_damage) return failed_reads_.push_back(std::move(read));
+  const size_t max_size = read.max_size;
+  const ReadPriority priority = read.priority;
+  store_.read(
+      get_channel(), first_index, max_size, priority,
+      lifetime_.guard_callback([this, read = std::move(read)](const std::vector<LogEntry>& entries) mutable {
+        if (get_truncation_count() == read.truncation_count) {
+          if (entries.empty()) return failed_reads_.push_back(std::move(read));
+          read.suffix.entries = encode_entries(entries);
+        }
+        read.on_read(std::move(read.suffix));
+      }));
+}
+
+void StoredLog::observe_damage() {
+  for (const LogRange& range : store_.take_damaged_ranges(get_channel())) add_damage(range);
+  for (Read& read : failed_reads_) read.has_met_damage |= is_damaged(read.get_first_index());
+}
+
+void StoredLog::resume_reads(const std::function<bool(LogIndex)>& awaits_repair) {
+  for (Read& read : std::exchange(failed_reads_, {})) {
+    const LogIndex index = read.get_first_index();
+    const bool is_valid =
+        read.has_met_damage && get_truncation_count() == read.truncation_count && index > get_base_index();
+    if (is_valid && awaits_repair(index)) {
+      failed_reads_.push_back(std::move(read));
+    } else if (is_valid && !is_damaged(index)) {
+      start_read(std::move(read));
+    } else {
+      read.on_read(std::move(read.suffix));
+    }
+  }
 }
 
 void StoredLog::read_history(EntryId last_entry, Instant now,
                              std::function<void(const HistoryReply&)> on_read) const {
   const LogOutline* outline = find_outline(last_entry);
-  if (outline == nullptr) return on_read(make_history_reply(last_entry, {}, now));
+  if (outline == nullptr || is_damaged(last_entry.index))
+    return on_read(make_history_reply(last_entry, {}, now));
+  LogIndex first_index = outline->get_base_index() + 1;
+  for (const LogRange& range : get_damage()) {
+    if (range.last_index < last_entry.index) first_index = std::max(first_index, range.last_index + 1);
+  }
   store_.read_history(
-      get_channel(), outline->get_base_index() + 1, last_entry.index, history_chunk_size,
+      get_channel(), first_index, last_entry.index, history_chunk_size,
       lifetime_.guard_callback([=, this, on_read = std::move(on_read)](const std::vector<LogEntry>& entries) {
         on_read(make_history_reply(last_entry, entries, now));
       }));

@@ -21,11 +21,17 @@ class StoredLog : public ReplicaLog {
   void submit_writes();
   /// Tells the log which of them are synced.
   void observe_syncs();
+  /// Tells the log which entries the store cannot read.
+  void observe_damage();
+  /// Continues the reads that have met damage, except those whose first index `awaits_repair`. Call it after
+  /// submit_writes().
+  void resume_reads(const std::function<bool(LogIndex)>& awaits_repair);
   WriteTicket get_last_ticket() const { return tickets_.empty() ? 0 : tickets_[tickets_.get_end() - 1]; }
 
   // No handler runs after this object is destroyed.
   /// Passes on about `max_size` bytes of entries from `first_index`, which must follow the base: at once if
-  /// they are cached, otherwise later, with no entry if the log has changed or the disk cannot be read.
+  /// they are cached, otherwise later, with no entry if the log has changed. A read of damaged entries waits
+  /// for their repair, and gets no entry if no peer has them.
   void read(LogIndex first_index, size_t max_size, ReadPriority priority,
             std::function<void(LogSuffix)> on_read) const;
   /// Passes on the reply to a request for the entries that end with `last_entry`.
@@ -37,7 +43,22 @@ class StoredLog : public ReplicaLog {
   }
 
  private:
+  struct Read {
+    LogSuffix suffix;
+    size_t max_size = 0;
+    ReadPriority priority = ReadPriority::urgent;
+    uint64_t truncation_count = 0;
+    std::function<void(LogSuffix)> on_read;
+    bool has_met_damage = false;
+
+    LogIndex get_first_index() const { return suffix.previous.index + 1; }
+  };
+
+  void start_read(Read read) const;
+
   LogStore& store_;
+  /// These had no result. Those that have met damage are repeated.
+  mutable std::vector<Read> failed_reads_;
   /// Of the writes that are not synced, by their ordinal in this log.
   SlidingWindow<WriteTicket> tickets_;
   Lifetime lifetime_;

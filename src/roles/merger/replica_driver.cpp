@@ -45,7 +45,9 @@ void ReplicaDriver::serve_history(NodeId peer, const HistoryRequest& request) {
 }
 
 void ReplicaDriver::handle_tick() {
+  log_.observe_damage();
   run_step([this] { replica_.handle_tick(); });
+  log_.resume_reads([this](LogIndex index) { return replica_.awaits_repair(index); });
   const ReplicaEnvironment& environment = context_.environment;
   if (environment.now < next_link_check_time_) return;
   next_link_check_time_ = environment.now + environment.timing.get_reply_timeout();

@@ -189,6 +189,20 @@ TEST_F(WriteAheadLogTest, ReadReturnsNothingForACorruptRecord) {
   EXPECT_EQ(log->get_statistics().damaged_range_count, 1);
 }
 
+TEST_F(WriteAheadLogTest, ReportsACorruptRecordAndReadsItAfterARewrite) {
+  reopen_log();
+  log->reset_replica(first_channel, make_config("first"), make_state(Term{1}));
+  const std::vector<LogEntry> entries = make_entries(1, 10);
+  corrupt_byte(wait_for_sync(append_entries(first_channel, LogIndex{1}, entries)) - 1);
+  EXPECT_TRUE(read_entries(first_channel, LogIndex{1}, 1 << 20).empty());
+  EXPECT_EQ(log->take_damaged_ranges(first_channel), (std::vector<LogRange>{{LogIndex{1}, LogIndex{10}}}));
+
+  append_entries(first_channel, LogIndex{11}, make_entries(11, 5));
+  log->rewrite_entries(first_channel, LogIndex{1}, encode_entries(entries));
+  EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, LogIndex{1}), make_entries(1, 15)));
+  EXPECT_TRUE(log->take_damaged_ranges(first_channel).empty());
+}
+
 TEST_F(WriteAheadLogTest, RelocatesAStalledReplicaAndReclaimsTheRest) {
   append_entries(first_channel, LogIndex{1}, make_entries(1, 30, 1000));
   write_expiring_segments(100);
