@@ -11,6 +11,7 @@ constexpr size_t max_queued_size_for_replay = 512 * 1024;
 constexpr size_t max_queued_size = 32 * 1024 * 1024;
 /// A stage must reduce its start-up backlog by at least one second in every max_catch_up_ratio seconds.
 constexpr int max_catch_up_ratio = 20;
+constexpr Duration catch_up_window = 1s;
 
 }  // namespace
 
@@ -178,8 +179,13 @@ std::optional<Duration> Lease::store_result(WorkResult result, Instant now) {
     const Duration backlog = now - find_oldest_send_time().value_or(now);
     backlog_allowance_ = std::clamp(backlog_allowance_ - elapsed / max_catch_up_ratio, 0us, backlog);
   }
+  const Duration latency = now - slot.send_time;
+  if (latency + catch_up_window / max_catch_up_ratio < lowest_latency_) {
+    lowest_latency_ = latency;
+    latency_reduction_time_ = now;
+  }
   if (position < first_sampled_position_) return std::nullopt;
-  return now - slot.send_time;
+  return latency;
 }
 
 void Lease::end_last_sentence() {
@@ -203,5 +209,7 @@ std::optional<Position> Lease::find_keyframe(Position position) {
 bool Lease::is_lagging(Duration max_age, Instant now) const {
   return is_ready_ && now - find_oldest_send_time().value_or(now) > max_age + backlog_allowance_;
 }
+
+bool Lease::has_steady_latency(Instant now) const { return now - catch_up_window > latency_reduction_time_; }
 
 }  // namespace tracksplit

@@ -122,6 +122,8 @@ class Lease {
   Instant get_last_progress_time() const { return last_progress_time_; }
   /// True if it is ready and further behind than `max_age`, not counting a backlog that it is reducing.
   bool is_lagging(Duration max_age, Instant now) const;
+  /// True if it has results, and their latency has stopped falling.
+  bool has_steady_latency(Instant now) const;
 
  private:
   struct Slot {
@@ -166,6 +168,9 @@ class Lease {
   Instant last_progress_time_;
   /// What remains of the backlog that built up during the start-up.
   Duration backlog_allowance_{};
+  /// As of the last time at which a result's latency was clearly below the earlier ones.
+  Duration lowest_latency_ = Duration::max();
+  Instant latency_reduction_time_ = Instant::max();
   std::optional<Instant> probe_time_;
   std::unique_ptr<ResumeLease> unsent_resume_;
   Duration last_probe_round_trip_ = Duration::max();

@@ -24,6 +24,8 @@ struct LeaseTiming {
   /// The part of the audio's lead over the video that batching leaves for jitter and failovers.
   static constexpr Duration min_audio_lead = default_timing.get_min_jitter() * 3 / 2;
   static constexpr Duration max_replay_time = 300ms;
+  /// How long a planned move may hold a result back for a candidate that is still starting or catching up.
+  static constexpr Duration max_cutover_delay = 200ms;
   /// Lets a stage process a unit that its upstream stage decided at the last moment.
   static constexpr Duration downstream_margin = 100ms;
   /// An output resumes within 2 s. The rest is for the downstream margins, the commit and the delivery.

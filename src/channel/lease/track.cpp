@@ -220,7 +220,12 @@ void Track::split_long_sentences(Instant now) {
 }
 
 void Track::supervise_candidate(Instant now) {
-  if (is_candidate_blocked(now)) return end_candidate();
+  if (is_candidate_blocked(now) || has_unusable_candidate_parameters()) return end_candidate();
+  if (first_result_timeout_ && !candidate_->is_ready() &&
+      now - candidate_->find_oldest_send_time().value_or(now) > *first_result_timeout_) {
+    *first_result_timeout_ *= 2;
+    return end_candidate();
+  }
   ProcessorView& processor = candidate_->get_processor();
   // If the replacement needs seconds to start, waiting for a silent holder to recover is likely to be faster.
   const bool is_costly = is_slow_to_start_ || (candidate_->is_accepted() && !candidate_->is_ready()) ||
@@ -267,7 +272,8 @@ void Track::supervise_holder(Instant now) {
     if (candidate_->get_phase() == Lease::Phase::processing &&
         candidate_->get_first_position() == watermark && watermark >= buffers_.get_input_end(index_) &&
         now - holder_->get_last_send_time() > context_.timing.get_failover_budget()) {
-      grant_candidate(watermark, now);
+      if (candidate_->is_ready()) mark_parameters_proven(*candidate_);
+      if (may_grant_candidate()) grant_candidate(watermark, now);
     }
   } else if (has_outdated_parameters(*holder_)) {
     start_parameter_move(now);
@@ -358,6 +364,7 @@ void Track::maintain_standby(Instant now) {
 
 bool Track::start_successor(Instant now) {
   const Position first_position = choose_first_position(now);
+  if (candidate_ && !may_grant_candidate() && !is_stage_failing()) end_candidate();
   if (candidate_ && !is_slow_to_start_) {
     const bool is_unusable = candidate_->get_first_position() > first_position || is_candidate_passed() ||
                              (candidate_->find_result(get_watermark()) != nullptr && !find_candidate_start());
@@ -428,6 +435,7 @@ bool Track::offer_candidate(Reservation reservation, Instant now, MoveReason mov
     return true;
   }
   if (candidate_) candidate_->send_end<ReleaseLease>();
+  offered_parameters_version_ = offered.stage.parameters_version;
   ++context_.last_epoch.counter;
   const OfferLease offer{.lease = {context_.channel, index_, context_.last_epoch},
                          .reservation = reservation,
@@ -457,7 +465,10 @@ void Track::end_candidate() {
 }
 
 void Track::find_processor(Instant now) {
-  if (!candidate_ && now < next_offer_time_) return;
+  // The backoff of a failing stage does not apply to new parameters.
+  const ParameterChange* change = is_stage_failing() ? find_parameter_change() : nullptr;
+  const bool has_new_parameters = change != nullptr && change->version != offered_parameters_version_;
+  if (!candidate_ && now < next_offer_time_ && !has_new_parameters) return;
   if (start_successor(now)) {
     state_ = TrackState::starting;
     return;

@@ -170,6 +170,8 @@ class Track {
   /// The holder has no symptom, and no backlog either.
   bool is_holder_on_time(Instant now) const;
   bool is_lagging(const Lease& lease, Instant now) const;
+  /// Of a candidate's first result, after the holder's stage has hung.
+  Duration compute_first_result_timeout() const;
   /// When the unit at the watermark falls back.
   Instant get_fallback_time(Instant now) const;
   /// Returns the first undecided unit that a lease that starts now can process before it falls back.
@@ -194,6 +196,17 @@ class Track {
   /// Null unless a change is pending for this track, and its stage has not rejected it.
   const ParameterChange* find_parameter_change() const;
   bool has_outdated_parameters(const Lease& lease) const;
+  /// Its leases fail and its units fall back, so a lease with untried parameters can lose nothing.
+  bool is_stage_failing() const { return !holder_ && is_last_decision_fallback_ && retry_delay_ > 0us; }
+  /// Does nothing unless `lease` has the parameters of the latest change.
+  void mark_parameters_proven(const Lease& lease);
+  /// A lease with the pending parameters has answered a unit.
+  bool has_proven_parameters() const;
+  bool have_other_tracks_proven_parameters() const;
+  /// False while the candidate has parameters that another track of their change may still reject, or has.
+  bool may_grant_candidate() const;
+  /// True if the candidate's parameters were withdrawn, or if pending ones may repair its stage.
+  bool has_unusable_candidate_parameters() const;
   TrackConfig get_offered_config() const;
   void start_parameter_move(Instant now);
   /// Returns the holder's processor, which then accepts the lease with the new parameters however full it is.
@@ -262,6 +275,11 @@ class Track {
   /// Grows with each failed lease, and shrinks with each result.
   Duration retry_delay_{};
   std::optional<Duration> startup_time_;
+  /// Set from a hang of the holder's stage until the next grant. A candidate may hang on the same input,
+  /// which looks like a start-up. The timeout doubles each time, so that a real start-up completes.
+  std::optional<Duration> first_result_timeout_;
+  /// Of the holder's latest result.
+  Duration holder_latency_ = config_.stage.max_latency;
   LatencyEstimator latency_;
   LaneDeficit deficit_;
   StandingQueue queue_;
@@ -279,6 +297,8 @@ class Track {
   NodeId last_node_ = NodeId::none;
   std::string last_lease_end_ = "start of term";
   uint32_t granted_parameters_version_ = 0;
+  uint32_t offered_parameters_version_ = 0;
+  uint32_t proven_parameters_version_ = 0;
   ParameterResult rejected_parameters_;
 };
 

@@ -40,6 +40,8 @@ void Track::handle_message(NodeId processor, WorkResult message, Instant now) {
                           LeaseRefused{message.lease, true, "the stage returned an invalid result"}, now);
   }
   const std::optional<Duration> latency = lease->store_result(std::move(message), now);
+  mark_parameters_proven(*lease);
+  if (latency && lease == holder_.get()) holder_latency_ = *latency;
   // The outliers of a failing holder must not become its norm.
   const bool is_failing = state_ == TrackState::hedging && latency > config_.stage.max_latency;
   if (latency && lease == holder_.get() && !is_failing) latency_.add_sample(*latency, now);
@@ -58,7 +60,7 @@ void Track::decide_results(Instant now) {
   while (true) {
     const Position watermark = get_watermark();
     if (is_at_cutover(now)) {
-      if (find_candidate_start() == watermark) {
+      if (find_candidate_start() == watermark && may_grant_candidate()) {
         grant_candidate(watermark, now);
       } else if (is_candidate_awaited(now)) {
         return;
@@ -69,7 +71,7 @@ void Track::decide_results(Instant now) {
       const bool needs_holder =
           state_ == TrackState::starting || (state_ == TrackState::hedging && !is_holder_on_time(now));
       const std::optional<Position> start = needs_holder ? find_candidate_start() : std::nullopt;
-      if (!start) return;
+      if (!start || !may_grant_candidate()) return;
       grant_candidate(*start, now);
       continue;
     }
@@ -88,6 +90,7 @@ void Track::decide_fallbacks(Instant now) {
   while (get_watermark() < buffers_.get_input_end(index_) && now >= get_fallback_time(now)) {
     if (holder_) {
       ProcessorPlacement::penalize_processor(holder_->get_processor(), now);
+      if (holder_->get_processor().is_responsive()) first_result_timeout_ = compute_first_result_timeout();
       if (!candidate_) delay_next_offer(now);
       end_holder("deadline missed", now);
       continue;
@@ -140,10 +143,21 @@ bool Track::is_candidate_passed() const {
 }
 
 bool Track::is_candidate_awaited(Instant now) const {
+  if (candidate_->find_result(get_watermark()) != nullptr || now >= get_fallback_time(now)) return false;
+  if (state_ == TrackState::moving && !has_sentences()) {
+    const Duration age = now - candidate_->find_oldest_send_time().value_or(now);
+    // A candidate that stays slower than the holder can take over only if the output waits once.
+    if (candidate_->get_reservation() != Reservation::optional_move && candidate_->has_steady_latency(now) &&
+        age <= config_.stage.max_latency &&
+        now - candidate_->get_last_progress_time() < get_result_interval() + LeaseTiming::max_cutover_delay) {
+      return true;
+    }
+    // A healthy holder is not held back for one that is still starting or catching up.
+    if (age > holder_latency_ + LeaseTiming::max_cutover_delay) return false;
+  }
   const Duration replay_time =
       state_ == TrackState::hedging ? LeaseTiming::max_replay_time : config_.stage.max_replay_time;
-  return candidate_->find_result(get_watermark()) == nullptr &&
-         now - replay_time < get_late_time(*candidate_, now) && now < get_fallback_time(now);
+  return now - replay_time < get_late_time(*candidate_, now);
 }
 
 std::optional<Position> Track::find_candidate_start() {
@@ -219,6 +233,7 @@ void Track::grant_candidate(Position start, Instant now) {
   holder_ = std::move(candidate_);
   granted_parameters_version_ = holder_->get_parameters_version();
   deficit_ = {};
+  first_result_timeout_.reset();
   // The start of the next standby must not compete with a recovery.
   next_standby_time_ = state_ == TrackState::moving ? now : now + LeaseTiming::speculation_interval;
   state_ = TrackState::serving;

@@ -90,6 +90,11 @@ bool Track::is_holder_on_time(Instant now) const {
                                                       latency_.get_outlier_threshold() + get_hedge_margin();
 }
 
+Duration Track::compute_first_result_timeout() const {
+  return 2 * startup_time_.value_or(LeaseTiming::max_stall) + latency_.get_stage_threshold() +
+         context_.timing.get_lag_timeout();
+}
+
 Instant Track::get_fallback_time(Instant now) const {
   const Position watermark = get_watermark();
   const Instant admission_time = get_admission_time(watermark);
@@ -108,16 +113,19 @@ Instant Track::get_fallback_time(Instant now) const {
   if (now < stall_deadline || !holder_->get_processor().is_up()) return stall_deadline;
 
   // A stall is attributed to the stage, not to the processor, if its length is usual for the track or if the
-  // hedge on a second processor stalls too.
+  // hedge on a second processor stalls too. Only a bursty stage may stall its outputs beyond max_stall.
   const Duration threshold = latency_.get_outlier_threshold();
+  const Duration usual_latency = latency_.get_stage_threshold() + get_hedge_margin();
   // The holder of a lane gets the frames of a failed move late, so their send time understates the stall.
   const Instant start_time = config_.lane ? admission_time : holder_->find_oldest_send_time().value_or(now);
   // One late heartbeat must not discard the seconds of work that a bursty stage holds.
-  const bool is_usual = (!config_.lane || latency_.is_measured()) &&
-                        (is_bursty() || holder_->get_processor().is_responsive()) &&
-                        now - start_time <= latency_.get_stage_threshold() + get_hedge_margin();
+  const bool is_usual = is_bursty() ? now - start_time <= usual_latency
+                                    : (!config_.lane || latency_.is_measured()) &&
+                                          holder_->get_processor().is_responsive() &&
+                                          now - start_time <= std::min(usual_latency, LeaseTiming::max_stall);
   // The time in which a candidate's stage was still starting does not count.
-  const bool is_reproduced = state_ == TrackState::hedging && candidate_->get_processor().is_up() &&
+  const bool is_reproduced = is_bursty() && state_ == TrackState::hedging &&
+                             candidate_->get_processor().is_up() &&
                              (candidate_->is_ready() || !is_slow_to_start_) &&
                              now - std::max(candidate_->find_oldest_send_time().value_or(now),
                                             candidate_->get_last_progress_time()) >

@@ -16,17 +16,50 @@ bool Track::has_outdated_parameters(const Lease& lease) const {
                                     (change != nullptr ? change->version : config_.stage.parameters_version);
 }
 
+void Track::mark_parameters_proven(const Lease& lease) {
+  const uint32_t version = lease.get_parameters_version();
+  if (version != 0 && version == context_.state.get_config().parameter_change.version)
+    proven_parameters_version_ = version;
+}
+
+bool Track::has_proven_parameters() const {
+  const ParameterChange* change = find_parameter_change();
+  return state_ == TrackState::finished ||
+         (change != nullptr && change->version == proven_parameters_version_);
+}
+
+bool Track::have_other_tracks_proven_parameters() const {
+  return std::ranges::all_of(context_.state.get_config().parameter_change.tracks, [this](TrackIndex index) {
+    return index == index_ || context_.tracks.at(index).has_proven_parameters();
+  });
+}
+
+bool Track::may_grant_candidate() const {
+  const uint32_t version = candidate_->get_parameters_version();
+  if (version != context_.state.get_config().parameter_change.version ||
+      version == config_.stage.parameters_version || version == granted_parameters_version_) {
+    return true;
+  }
+  return find_parameter_change() != nullptr && have_other_tracks_proven_parameters();
+}
+
+bool Track::has_unusable_candidate_parameters() const {
+  if (find_parameter_change() == nullptr) return !may_grant_candidate();
+  return is_stage_failing() && !candidate_->is_ready() && has_outdated_parameters(*candidate_);
+}
+
 TrackConfig Track::get_offered_config() const {
   TrackConfig config = config_;
   // A failover must not depend on parameters that no lease has run with yet.
   const ParameterChange* change = find_parameter_change();
-  if (change != nullptr && (state_ == TrackState::moving || granted_parameters_version_ == change->version))
+  if (change != nullptr &&
+      (state_ == TrackState::moving || granted_parameters_version_ == change->version || is_stage_failing()))
     change->apply_to(config.stage);
   return config;
 }
 
 void Track::start_parameter_move(Instant now) {
-  if (now < next_offer_time_) return;
+  if (now < next_offer_time_ || (has_proven_parameters() && !have_other_tracks_proven_parameters())) return;
   next_offer_time_ = now + LeaseTiming::offer_interval;
   state_ = TrackState::moving;
   if (offer_candidate(Reservation::failover, now)) return prepare_move_target();

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration frame_interval = 50ms;
 constexpr uint64_t keyframe_interval = 20;
 constexpr Duration tick_interval = 10ms;
+constexpr TrackIndex audio_track = 1;
 
 std::string format_epoch(Epoch epoch) { return fmt::format("{}.{}", epoch.term, epoch.counter); }
 
@@ -25,12 +26,22 @@ std::string ScriptedChannel::run_command(const std::string& command) {
   if (name == "start") {
     startup_time_ = values[3] * 1ms;
     start_channel(values[0], values[1] * 1ms, values[2] * 1ms);
+  } else if (name == "audio") {
+    audio_replay_time_ = values[0] * 1ms;
+    return "";
+  } else if (name == "load") {
+    load_times_[values[0]] = values[1] * 1ms;
+  } else if (name == "hang") {
+    hang_position_ = static_cast<Position>(values[0]);
+  } else if (name == "reject") {
+    rejected_version_ = values[0];
   } else if (name == "run" || name == "idle") {
     advance_time(values[0] * 1ms, name == "run");
   } else if (name == "viewers") {
     table_->set_viewer_count(values[0]);
   } else if (name == "change") {
     log_->config.parameter_change = {static_cast<uint32_t>(values[0]), {video_track}};
+    if (audio_replay_time_) log_->config.parameter_change.tracks.push_back(audio_track);
   } else if (name == "confirm" || name == "withdraw") {
     if (name == "confirm") log_->config.parameter_change.apply_to(log_->config.tracks[video_track].stage);
     log_->config.parameter_change.tracks.clear();
@@ -73,10 +84,14 @@ void ScriptedChannel::start_channel(int processor_count, Duration declared_laten
     processors_[node] = {placement_.get_processors()[node] = std::make_shared<ProcessorView>(view), latency};
   }
   placement_.set_covers_pool(true);
-  log_.emplace(ChannelConfig{.request = {.rates = {{frame_interval}, {}}},
-                             .tracks = {{.name = "video", .stage = {.max_latency = declared_latency}},
-                                        {.name = "audio", .source = Source::audio}},
-                             .outputs = {{"es", 1}}});
+  log_.emplace(
+      ChannelConfig{.request = {.rates = {{frame_interval}, {audio_replay_time_ ? frame_interval : 0us}}},
+                    .tracks = {{.name = "video", .stage = {.max_latency = declared_latency}},
+                               {.name = "audio",
+                                .source = Source::audio,
+                                .stage = {.max_latency = declared_latency,
+                                          .max_replay_time = audio_replay_time_.value_or(0us)}}},
+                    .outputs = {{"es", audio_track}}});
   elect_leader();
 }
 
@@ -89,6 +104,8 @@ void ScriptedChannel::change_processor(const std::string& action, NodeId node, D
     processor.latency = duration;
   } else if (action == "drain") {
     processor.view->load->is_draining = true;
+  } else if (action == "deliver") {
+    deliver_answers(processor);
   } else if (action == "avoid") {
     processor.view->entry.is_avoided = true;
   } else if (action == "break") {
@@ -115,17 +132,21 @@ void ScriptedChannel::advance_time(Duration duration, bool is_publishing) {
       const Position position = log_->state.get_buffers().get_units().video.get_end();
       log_->add_unit(Source::video, now_ - start_time_, frame_interval,
                      to_integer(position) % keyframe_interval == 0);
+      if (audio_replay_time_) log_->add_unit(Source::audio, now_ - start_time_, frame_interval);
       perform_effects();
     }
-    for (auto& item : processors_) {
-      auto& answers = item.second.answers;
-      while (item.second.view->is_responsive() && !answers.empty() && answers.begin()->first <= now_) {
-        std::visit([&](auto answer) { table_->handle_message(item.first, std::move(answer), now_); },
-                   answers.extract(answers.begin()).mapped());
-        perform_effects();
-      }
-    }
+    for (auto& item : processors_) deliver_answers(item.second);
     table_->handle_tick(LogIndex{log_->records.size()}, now_);
+    perform_effects();
+  }
+}
+
+void ScriptedChannel::deliver_answers(Processor& processor) {
+  auto& answers = processor.answers;
+  while (processor.view->is_responsive() && !answers.empty() && answers.begin()->first <= now_) {
+    std::visit(
+        [&](auto answer) { table_->handle_message(processor.view->entry.id, std::move(answer), now_); },
+        answers.extract(answers.begin()).mapped());
     perform_effects();
   }
 }
@@ -161,8 +182,17 @@ void ScriptedChannel::handle_message(Processor& processor, const Work& work) {
   Stage& stage = stages_.at(work.lease.epoch);
   const bool is_first = !std::exchange(stage.has_live_input, true);
   if (is_first) add_line("send " + epoch + " units from", work.position);
+  stage.is_hung |= work.position == hang_position_;
+  if (stage.is_hung) return;
+  const Instant start_time = std::max(now_, stage.ready_time);
+  if (stage.is_program) {
+    stage.ready_time = start_time + frame_interval / 2;
+    const LeaseAccepted acceptance{work.lease, true, load_times_.at(work.lease.track),
+                                   stage.parameters_version};
+    if (is_first) processor.answers.emplace(start_time + processor.latency, acceptance);
+  }
   processor.answers.emplace(
-      std::max(now_, stage.ready_time) + processor.latency,
+      start_time + processor.latency,
       WorkResult{work.lease, work.position, is_first ? unit_flags::keyframe : work.unit.flags});
 }
 
@@ -180,9 +210,16 @@ void ScriptedChannel::handle_message(Processor& processor, const Message& messag
       processor.answers.emplace(now_ + tick_interval, LeaseRefused{lease, true, "the server has exited"});
       return;
     }
-    stages_[lease.epoch].ready_time = now_ + startup_time_;
-    processor.answers.emplace(now_, LeaseAccepted{lease, false, startup_time_, version});
-    processor.answers.emplace(now_ + startup_time_, LeaseAccepted{lease, true, startup_time_, version});
+    Stage& stage = stages_[lease.epoch];
+    stage.is_program = load_times_.contains(lease.track);
+    const Duration startup_time = stage.is_program ? load_times_[lease.track] : startup_time_;
+    stage.ready_time = now_ + startup_time;
+    processor.answers.emplace(now_, LeaseAccepted{lease, false, startup_time, version});
+    if (version == rejected_version_) {
+      processor.answers.emplace(stage.ready_time, LeaseRefused{lease, true, "rejected"});
+    } else if (!stage.is_program) {
+      processor.answers.emplace(stage.ready_time, LeaseAccepted{lease, true, startup_time, version});
+    }
   } else if constexpr (std::is_same_v<Message, ResumeLease>) {
     add_line(fmt::format("resume {} in term {} at", subject, message.term), message.watermark);
     processor.answers.emplace(
@@ -191,7 +228,8 @@ void ScriptedChannel::handle_message(Processor& processor, const Message& messag
     add_line(fmt::format("reserve {} as {}", subject,
                          message.is_leaving ? "leaving" : get_reservation_name(message.reservation)));
   } else if constexpr (std::is_same_v<Message, ProbeLease>) {
-    processor.answers.emplace(std::max(now_ + tick_interval, stages_.at(lease.epoch).ready_time),
+    const Stage& stage = stages_.at(lease.epoch);
+    processor.answers.emplace(std::max(now_ + tick_interval, stage.is_program ? now_ : stage.ready_time),
                               LeaseWarm{lease});
   } else if constexpr (!std::is_same_v<Message, FlushLease>) {
     add_line((std::is_same_v<Message, DetachLease> ? "detach " : "release ") + subject);

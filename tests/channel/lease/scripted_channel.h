@@ -9,10 +9,16 @@ namespace tracksplit {
 /// processors that answer its messages. Each command returns the effects that it caused.
 ///
 ///   start COUNT DECLARED_MS LATENCY_MS STARTUP_MS   creates processors 1 to COUNT, and the first leader
-///   run MS                                          publishes frames and delivers answers
-///   idle MS                                         the same without new frames
-///   latency NODE MS                                 applies to the units that the node receives from now on
-///   suspect NODE, silence NODE, wake NODE           a node answers nothing until it wakes
+///   audio REPLAY_MS                                 before `start`: adds an audio track with that
+///   max_replay_ms run MS                                          publishes frames and delivers answers idle
+///   MS                                         the same without new frames latency NODE MS applies to the
+///   units that the node receives from now on suspect NODE, silence NODE, wake NODE           a node answers
+///   nothing until it wakes deliver NODE                                    its due answers, without a tick
+///   load TRACK MS                                   new stages are programs: warm at once, ready with their
+///                                                   first result, and working off a backlog at twice real
+///                                                   time
+///   hang POSITION                                   no stage answers that unit or any later one
+///   reject VERSION                                  new stages with these parameters fail
 ///   avoid NODE
 ///   disconnect NODE, drain NODE, fail NODE          `fail` reports a stage error for the node's latest lease
 ///   break NODE                                      the node answers each later offer with a stage error
@@ -37,6 +43,8 @@ class ScriptedChannel {
     Instant ready_time;
     bool has_live_input = false;
     uint32_t parameters_version = 0;
+    bool is_program = false;
+    bool is_hung = false;
   };
   /// Equal effects at consecutive positions share a line.
   struct Line {
@@ -51,6 +59,7 @@ class ScriptedChannel {
   void change_processor(const std::string& action, NodeId node, Duration duration);
   void elect_leader();
   void advance_time(Duration duration, bool is_publishing);
+  void deliver_answers(Processor& processor);
   void perform_effects();
   void handle_message(Processor& processor, const Work& work);
   template <class Message>
@@ -60,6 +69,10 @@ class ScriptedChannel {
   Instant now_{1h};
   const Instant start_time_ = now_;
   Duration startup_time_{};
+  std::optional<Duration> audio_replay_time_;
+  std::map<TrackIndex, Duration> load_times_;
+  std::optional<Position> hang_position_;
+  std::optional<uint32_t> rejected_version_;
   Term term_{};
   LeaseTiming timing_;
   LeaseTotals counters_;
