@@ -54,5 +54,3 @@ cause is a starved player that skips ahead.
 
 - A voice-over still follows its original by the sentence and the service's latency. The delay is not used to move it earlier.
 - A lost quorum leaves the undecided sentences to the salvage. Live viewers of delayed outputs had gaps of up to 11 s in the simulator.
-- The voice-over skips a sentence, unmarked, when 10 s of speech are waiting.
-- The `captions` stage names no replay point, so its own failure can lose a subtitle.

@@ -84,11 +84,15 @@ def main() -> None:
             # A speech service would get these samples instead of the sentences.
             requests.read(SAMPLE_SIZE * block["channel_count"] * block["sample_count"])
             for sentence in block["sentences"]:
-                if sentence["is_final"] and len(pending) < MAX_PENDING_COUNT:
+                if not sentence["is_final"]:
+                    continue
+                if len(pending) < MAX_PENDING_COUNT:
                     translation = executor.submit(translate_sentence, url, sentence["text"], language)
-                    pending.append(Request(block["timestamp_us"], translation))
-                elif sentence["is_final"]:
-                    print(f"skipped a sentence: pending_count={len(pending)}", file=sys.stderr)
+                else:
+                    print(f"a sentence stays untranslated: pending_count={len(pending)}", file=sys.stderr)
+                    translation = Future()
+                    translation.set_result(Translation(sentence["text"]))
+                pending.append(Request(block["timestamp_us"], translation))
             # One sentence per answer, so that each has its own replay point.
             is_done = bool(pending) and pending[0].translation.done()
             translations = [pending.popleft().translation.result()] if is_done else []

@@ -33,8 +33,8 @@ static_assert(sizeof(ExternalInputHeader) == 24);
 /// Precedes each output payload. The answer to a decode-only unit is discarded.
 struct ExternalOutputHeader {
   uint32_t payload_size = 0;
-  /// unit_flags::stage_result or external_error_flag. A sentence stage adds unit_flags::continued and its
-  /// replay count.
+  /// unit_flags::stage_result or external_error_flag. A sentence stage adds unit_flags::continued, and a
+  /// stage with "has_replay_count" in its start line adds that count.
   uint32_t flags = 0;
 };
 static_assert(sizeof(ExternalOutputHeader) == 8);

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "adapters/stage/external_protocol.h"
+#include "adapters/stage/media_stage_configs.h"
 #include "adapters/stage/stage_server.h"
 #include "base/core/checksum.h"
 #include "base/net/poller.h"
@@ -15,7 +16,11 @@ namespace {
 
 /// A process closes its descriptors shortly before its exit status becomes readable.
 constexpr Duration exit_status_delay = 10ms;
-constexpr uint32_t sentence_flags = unit_flags::continued | external_replay_count_mask;
+
+/// The bundled audio stages replay fast enough to need no output delay for it.
+bool has_replay_count(const TrackConfig& track) {
+  return track.stage.has_sentences() || (track.source == Source::audio && is_bundled_program(track.stage));
+}
 
 class ExternalStage final : public Stage {
  public:
@@ -29,7 +34,9 @@ class ExternalStage final : public Stage {
         lane_(offer.track.get_lane()),
         has_annotations_(offer.track.analyser),
         max_answer_size_(offer.track.lane ? max_annotation_size : max_payload_size),
-        allowed_flags_(unit_flags::stage_result | (offer.track.stage.has_sentences() ? sentence_flags : 0)),
+        allowed_flags_(unit_flags::stage_result |
+                       (offer.track.stage.has_sentences() ? unit_flags::continued : 0) |
+                       (has_replay_count(offer.track) ? external_replay_count_mask : 0)),
         is_keyframe_required_(offer.track.source == Source::video && !offer.track.lane),
         write_timer_(runtime_.create_timer([this] { write_input(); })),
         progress_timer_(runtime_.create_timer([this] { check_progress(); })),
@@ -222,7 +229,11 @@ std::string format_start_line(const OfferLease& offer) {
       {"parameters", parameters}};
   if (const auto& lane = offer.track.lane) start["lane"] = {{"index", lane->index}, {"count", lane->count}};
   if (offer.track.analyser) start["has_annotations"] = true;
-  if (offer.track.stage.has_sentences()) start["has_sentences"] = true;
+  if (offer.track.stage.has_sentences()) {
+    start["has_sentences"] = true;
+    start["max_replay_ms"] = offer.track.stage.max_replay_time / 1ms;
+  }
+  if (has_replay_count(offer.track)) start["has_replay_count"] = true;
   return start.dump() + '\n';
 }
 

@@ -37,9 +37,13 @@ MergeState::MergeState(const ChannelConfig& config, LogIndex first_index, LogInd
       leases_(std::move(snapshot.leases)),
       next_index_(first_index),
       checkpoint_index_(checkpoint_index),
-      checkpoint_bundle_(outputs_.get_slowest_bundle()) {
+      checkpoint_bundle_(outputs_.get_slowest_bundle()),
+      first_checkpoint_packet_(snapshot.first_positions.audio) {
+  const bool is_real_media = config.request.format == MediaFormat::h264_aac;
   for (size_t track = 0; track < config.tracks.size(); ++track) {
-    if (config.tracks[track].stage.has_sentences()) sentence_tracks_.push_back(track);
+    if (config.tracks[track].source == Source::audio &&
+        (is_real_media || config.tracks[track].stage.has_sentences()))
+      replaying_tracks_.push_back(track);
   }
 }
 
@@ -99,9 +103,14 @@ void MergeState::drop_released_units() {
       buffers_.drop_frames_before(first, is_history_needed ? buffers_.find_history_start(needed) : first);
       continue;
     }
-    for (const TrackIndex track : sentence_tracks_)
-      first = std::min(first, buffers_.find_replay_start(track, buffers_.get_watermark(track)));
-    buffers_.drop_before(source, first);
+    Position first_replayed = first;
+    for (const TrackIndex track : replaying_tracks_) {
+      const Position start = buffers_.find_replay_start(track, buffers_.get_watermark(track));
+      first_replayed = std::min(first_replayed, start);
+      if (config_.tracks[track].stage.has_sentences()) first = std::min(first, start);
+    }
+    first_checkpoint_packet_ = std::max(first_checkpoint_packet_, first);
+    buffers_.drop_before(source, first_replayed);
   }
 }
 
@@ -118,8 +127,9 @@ CheckpointRecord MergeState::create_checkpoint(LogIndex commit_index) const {
   ChannelSnapshot snapshot{.input = input_, .outputs = get_outputs(), .leases = leases_};
   for (const Source source : all_sources) {
     const auto& units = buffers_.get_units()[source];
-    snapshot.first_positions[source] = units.get_first();
-    if (!units.empty()) checkpoint.replay_from = std::min(checkpoint.replay_from, units.front().index);
+    const Position first = source == Source::audio ? first_checkpoint_packet_ : units.get_first();
+    snapshot.first_positions[source] = first;
+    if (units.contains(first)) checkpoint.replay_from = std::min(checkpoint.replay_from, units[first].index);
   }
   snapshot.history_frame_count = buffers_.get_first_frame() - snapshot.first_positions.video;
   snapshot.first_positions.video = buffers_.get_first_frame();

@@ -72,7 +72,11 @@ class MergeState {
   LogIndex next_index_;
   LogIndex checkpoint_index_;
   BundleIndex checkpoint_bundle_;
-  std::vector<TrackIndex> sentence_tracks_;
+  /// The audio tracks whose decisions may have a replay_count.
+  std::vector<TrackIndex> replaying_tracks_;
+  /// Earlier packets are buffered only for stages without sentences. A checkpoint leaves them out, because a
+  /// new leader would have to read seconds of every channel's log for them.
+  Position first_checkpoint_packet_;
 };
 
 }  // namespace tracksplit

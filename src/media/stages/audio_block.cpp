@@ -1,5 +1,7 @@
 #include "media/stages/audio_block.h"
 
+#include <algorithm>
+
 namespace tracksplit {
 
 AVChannelLayout get_aac_channel_layout(int channel_count) {
@@ -40,11 +42,35 @@ int Resampler::convert_samples(SampleFormat input_format, const uint8_t* const* 
       "resample");
 }
 
+void Resampler::update_polarity(const AudioBlock& block) {
+  constexpr float decay = 0.98F;
+  // Uncorrelated channels have equal energies, and must not switch the polarity back and forth.
+  constexpr float min_ratio = 4;
+  sum_energy_ *= decay;
+  difference_energy_ *= decay;
+  for (size_t index = 0; index < samples_per_packet; ++index) {
+    const float left = block.channels[0][index];
+    const float right = block.channels[1][index];
+    sum_energy_ += (left + right) * (left + right);
+    difference_energy_ += (left - right) * (left - right);
+  }
+  if (difference_energy_ > min_ratio * sum_energy_) has_opposite_polarity_ = true;
+  if (sum_energy_ > difference_energy_) has_opposite_polarity_ = false;
+}
+
 std::vector<int16_t> Resampler::convert_block(const AudioBlock& block, int sample_rate, int channel_count) {
   std::vector<const uint8_t*> planes;
   planes.reserve(block.channels.size());
   for (const auto& channel : block.channels)
     planes.push_back(reinterpret_cast<const uint8_t*>(channel.data()));
+  ChannelSamples inverted_samples;
+  if (channel_count == 1 && planes.size() == 2) {
+    update_polarity(block);
+    if (has_opposite_polarity_) {
+      std::ranges::transform(block.channels[1], inverted_samples.begin(), std::negate());
+      planes[1] = reinterpret_cast<const uint8_t*>(inverted_samples.data());
+    }
+  }
   // The resampler also returns samples that it has held back.
   const int capacity = 2 * samples_per_packet * sample_rate / block.sample_rate;
   std::vector<int16_t> samples(static_cast<size_t>(capacity) * channel_count);

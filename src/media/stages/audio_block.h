@@ -35,13 +35,19 @@ class Resampler {
   /// Returns the number of samples per channel that it has written to `output`, at most `output_capacity`.
   int convert_samples(SampleFormat input_format, const uint8_t* const* input, int input_count,
                       SampleFormat output_format, uint8_t** output, int output_capacity);
-  /// Returns interleaved samples.
+  /// Returns interleaved samples. Stereo channels of opposite polarity do not cancel each other in mono.
   std::vector<int16_t> convert_block(const AudioBlock& block, int sample_rate, int channel_count);
 
  private:
+  void update_polarity(const AudioBlock& block);
+
   FfmpegPointer<SwrContext> context_;
   SampleFormat input_format_;
   SampleFormat output_format_;
+  /// Of the sum and the difference of the stereo channels, decaying over about a second.
+  float sum_energy_ = 0;
+  float difference_energy_ = 0;
+  bool has_opposite_polarity_ = false;
 };
 
 }  // namespace tracksplit

@@ -1,6 +1,7 @@
 #include "media/stages/audio_model.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "adapters/stage/external_protocol.h"
 #include "media/stages/aac_codec.h"
@@ -11,17 +12,20 @@
 namespace tracksplit {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 /// Passes sentences from the input packets through a model to the result packets.
 class ModelDriver {
  public:
-  ModelDriver(std::unique_ptr<AudioModel> model, bool has_sentences, ResultWriter write_result)
+  ModelDriver(std::unique_ptr<AudioModel> model, const StageStart& start, ResultWriter write_result)
       : model_(std::move(model)),
-        has_sentences_(has_sentences),
+        has_sentences_(start.has_sentences),
+        has_replay_count_(start.has_replay_count),
         write_result_(std::move(write_result)),
         writer_(!model_->get_traits().changes_audio) {}
 
   AudioModel& get_model() const { return *model_; }
-  bool has_sentences() const { return has_sentences_; }
+  bool has_replay_count() const { return has_replay_count_; }
 
   /// Returns the packet without its fragment.
   Bytes read_unit(const Unit& unit) {
@@ -51,17 +55,19 @@ class ModelDriver {
     SourceTime replay_time = no_replay;
     /// The units that have been read after the result's own.
     size_t lookahead_count = 0;
+    /// A sentence is passed on without its speech.
+    bool is_skipped = false;
   };
   /// Returns whether the next result is decided together with this one.
   bool write_result(Bytes packet, const PendingSpeech& speech) {
     packet = writer_.embed_fragment(std::move(packet));
-    uint32_t flags = 0;
-    if (has_sentences_) {
+    uint32_t flags = speech.is_skipped ? unit_flags::untranslated : 0;
+    if (has_replay_count_) {
       const SourceTime time = std::min(
           {speech.replay_time, writer_.get_replay_time(), reader_.is_in_sentence() ? timestamp_ : no_replay});
-      flags = tracker_.count_units(time, speech.lookahead_count) << external_replay_count_shift;
-      if (speech.is_audible || writer_.is_in_sentence()) flags |= unit_flags::continued;
+      flags |= tracker_.count_units(time, speech.lookahead_count) << external_replay_count_shift;
     }
+    if (has_sentences_ && (speech.is_audible || writer_.is_in_sentence())) flags |= unit_flags::continued;
     write_result_(packet, flags);
     return (flags & unit_flags::continued) != 0;
   }
@@ -69,6 +75,7 @@ class ModelDriver {
  private:
   std::unique_ptr<AudioModel> model_;
   bool has_sentences_;
+  bool has_replay_count_;
   ResultWriter write_result_;
   SentenceReader reader_;
   SentenceWriter writer_;
@@ -102,12 +109,15 @@ class AnnotatingStage final : public MediaStage {
 /// dropped.
 class FilteringStage final : public MediaStage {
  public:
-  FilteringStage(ModelDriver driver, StageParameters& parameters)
+  FilteringStage(ModelDriver driver, StageParameters& parameters, Clock::time_point replay_deadline)
       : driver_(std::move(driver)),
+        replay_deadline_(replay_deadline),
         kbps_per_channel_(parameters.take_integer("kbps_per_channel", 64, 8, 256)) {}
 
   void process_unit(const Unit& unit) override {
     SplitAacFrame frame = splitter_.split_frame(driver_.read_unit(unit));
+    if (unit.has_flag(unit_flags::decode_only)) voice_over_.extend_replay(unit.timestamp);
+    pace_replay(unit);
     if (driver_.get_model().get_traits().replaces_audio) frame.upper_band.clear();
     if (!unit.has_flag(unit_flags::decode_only)) upper_bands_.push_back(std::move(frame.upper_band));
     AudioBlock block = decoder_.decode_block(frame.core);
@@ -133,20 +143,28 @@ class FilteringStage final : public MediaStage {
   /// What an encoded packet is for: priming, decode-only input and padding have no result.
   enum class PacketUse : uint8_t { result, discard };
 
+  /// A successor gets its backlog at once. If the model saw all of it before its service has answered, the
+  /// speech would start that much later than the predecessor's, and stay behind.
+  void pace_replay(const Unit& unit) {
+    if (voice_over_.is_idle() && driver_.get_model().get_replay_time() <= voice_over_.get_replay_end())
+      std::this_thread::sleep_until(std::min(Clock::now() + unit.get_duration(), replay_deadline_));
+  }
+
   void encode_block(AudioBlock block, PacketUse use) {
     packet_uses_.push_back(use);
     std::vector<Sentence> sentences = driver_.process_block(block);
     // Speech in a replay would be discarded, and consecutive sentences are decided separately.
-    const bool may_start = !driver_.has_sentences() || (use == PacketUse::result && !is_sentence_open_);
+    const bool may_start = !driver_.has_replay_count() || (use == PacketUse::result && !is_sentence_open_);
     voice_over_.mix_speech(block, driver_.get_timestamp(), sentences, may_start);
     driver_.add_sentences(sentences);
     encoder_->encode_block(block, [this](std::span<const uint8_t> packet) {
       if (packet_uses_.front() == PacketUse::result) {
-        is_sentence_open_ =
-            driver_.write_result(join_bands(packet, upper_bands_.front()),
-                                 {.is_audible = voice_over_.get_idle_block_count() < packet_uses_.size(),
-                                  .replay_time = voice_over_.get_replay_time(),
-                                  .lookahead_count = upper_bands_.size() - 1});
+        const bool is_audible = voice_over_.get_idle_block_count() < packet_uses_.size();
+        is_sentence_open_ = driver_.write_result(join_bands(packet, upper_bands_.front()),
+                                                 {.is_audible = is_audible,
+                                                  .replay_time = voice_over_.get_replay_time(is_audible),
+                                                  .lookahead_count = upper_bands_.size() - 1,
+                                                  .is_skipped = voice_over_.take_skip_mark()});
         upper_bands_.pop_front();
       }
       packet_uses_.pop_front();
@@ -160,6 +178,7 @@ class FilteringStage final : public MediaStage {
   }
 
   ModelDriver driver_;
+  const Clock::time_point replay_deadline_;
   const int kbps_per_channel_;
   BandSplitter splitter_;
   AacDecoder decoder_;
@@ -177,10 +196,11 @@ class FilteringStage final : public MediaStage {
 int run_audio_model(const AudioModelFactory& create_model) {
   return run_stage_program(
       Source::audio, [&](StageStart& start, ResultWriter write_result) -> std::unique_ptr<MediaStage> {
-        ModelDriver driver(create_model(start), start.has_sentences, std::move(write_result));
+        const Clock::time_point replay_deadline = Clock::now() + start.max_replay_time;
+        ModelDriver driver(create_model(start), start, std::move(write_result));
         if (!driver.get_model().get_traits().changes_audio)
           return std::make_unique<AnnotatingStage>(std::move(driver));
-        return std::make_unique<FilteringStage>(std::move(driver), start.parameters);
+        return std::make_unique<FilteringStage>(std::move(driver), start.parameters, replay_deadline);
       });
 }
 

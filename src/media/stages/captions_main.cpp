@@ -1,5 +1,9 @@
 // tracksplit-stage-captions: shows the sentences of its input stage. Most results are empty.
 
+#include <fmt/format.h>
+
+#include "adapters/stage/external_protocol.h"
+#include "media/stages/replay_tracker.h"
 #include "media/stages/sentence_stream.h"
 #include "media/stages/stage_main.h"
 
@@ -11,6 +15,11 @@ constexpr size_t max_line_size = 80;
 constexpr Duration repeat_interval = 2s;
 /// Limits the effect of a wrong end time.
 constexpr Duration max_sentence_duration = 60s;
+/// The next line waits this long for each new byte of a line. Speech is slower, so captions catch up.
+constexpr Duration reading_time_per_byte = 25ms;
+/// More text than this takes to read is shown faster.
+constexpr Duration max_backlog_duration = 10s;
+constexpr size_t max_waiting_count = 1024;
 
 bool continues_character(char byte) { return (byte & 0xc0) == 0x80; }
 
@@ -26,23 +35,49 @@ std::string_view find_last_line(std::string_view text, size_t max_size) {
 
 class CaptionsStage final : public MediaStage {
  public:
-  CaptionsStage(StageStart&, ResultWriter write_result) : write_result_(std::move(write_result)) {}
+  CaptionsStage(StageStart& start, ResultWriter write_result)
+      : write_result_(std::move(write_result)), has_replay_count_(start.has_replay_count) {}
 
   void process_unit(const Unit& unit) override {
+    const SourceTime now = unit.timestamp;
+    // A successor repeats the whole schedule since the last pause, and so knows which lines were shown.
+    if (lines_.empty() && now >= next_line_time_) busy_start_time_ = now;
+    tracker_.add_unit(now, reader_.is_in_sentence());
     Bytes packet = unit.payload;
-    if (const auto sentence = reader_.extract_sentence(packet, unit.timestamp))
-      schedule_lines(*sentence, unit.timestamp);
+    if (const auto sentence = reader_.extract_sentence(packet, now)) schedule_lines(*sentence, now);
+    const std::string line = take_line(now);
     if (unit.has_flag(unit_flags::decode_only)) return;
-    std::string line;
-    for (; !lines_.empty() && lines_.front().first <= unit.timestamp; lines_.pop_front())
-      line = std::move(lines_.front().second);
-    write_result_(Bytes::copy_from(line), 0);
+    const bool needs_replay = has_replay_count_ && (!lines_.empty() || reader_.is_in_sentence());
+    const uint32_t replay_count = needs_replay ? tracker_.count_units(busy_start_time_, 0) : 0;
+    write_result_(Bytes::copy_from(line), replay_count << external_replay_count_shift);
   }
 
  private:
-  /// Each line appears when it is spoken, so only the last line of a sentence that is over is shown.
+  struct Line {
+    std::string text;
+    SourceTime time;
+    Duration reading_time{};
+    /// A repetition, or a line of a version that will be replaced. The next sentence removes it.
+    bool is_optional = false;
+    /// Where it ends in a sentence that is still growing; otherwise zero.
+    size_t partial_size = 0;
+  };
+
+  std::string take_line(SourceTime now) {
+    if (lines_.empty() || now < std::max(lines_.front().time, next_line_time_)) return {};
+    Line line = std::move(lines_.front());
+    next_line_time_ = now + std::min(line.reading_time, max_backlog_duration / std::ssize(lines_));
+    lines_.pop_front();
+    shown_size_ = line.partial_size;
+    return std::move(line.text);
+  }
+
+  /// Each line appears when it is spoken, or else as soon as the earlier ones could be read. Text that an
+  /// earlier version has shown is repeated only to fill a line.
   void schedule_lines(const Sentence& sentence, SourceTime now) {
-    lines_.clear();
+    std::erase_if(lines_, [](const Line& line) { return line.is_optional; });
+    for (Line& line : lines_) line.time = std::min(line.time, now);
+    const auto earlier_count = std::ssize(lines_);
     const SourceTime start = std::clamp(sentence.start, now - max_sentence_duration, now);
     const Duration duration = std::clamp(sentence.end, start, start + max_sentence_duration) - start;
     const auto get_time = [&](size_t offset) {
@@ -50,23 +85,42 @@ class CaptionsStage final : public MediaStage {
     };
     const bool is_over = start + duration <= now;
     for (std::string_view rest = sentence.text; !rest.empty();) {
+      const size_t new_size = rest.size() - std::min(rest.size(), shown_size_);
       // Lines of similar size leave time to read each.
-      const size_t line_count = is_over ? 1 : (rest.size() - 1) / max_line_size + 1;
-      const std::string_view line =
-          find_last_line(rest, std::min(rest.size() / line_count + 8, max_line_size));
+      const size_t line_count = (new_size + max_line_size - 1) / max_line_size;
+      const std::string_view text = find_last_line(
+          rest, line_count <= 1 ? max_line_size : std::min(new_size / line_count + 8, max_line_size));
       const SourceTime end_time = get_time(rest.size());
-      rest.remove_suffix(line.size());
-      const SourceTime start_time = is_over ? now : get_time(rest.size());
-      for (int64_t count = is_over ? 0 : (end_time - start_time) / repeat_interval; count >= 0; --count)
-        lines_.emplace_front(start_time + count * repeat_interval, line);
+      Line line{.text = std::string(text),
+                .time = get_time(rest.size() - text.size()),
+                .is_optional = true,
+                .partial_size = sentence.is_final ? 0 : rest.size()};
+      for (int64_t count = (end_time - line.time) / repeat_interval; count > 0; --count) {
+        const SourceTime time = line.time + count * repeat_interval;
+        if (time > now) lines_.insert(lines_.begin() + earlier_count, line)->time = time;
+      }
+      line.is_optional = !sentence.is_final;
+      line.reading_time = reading_time_per_byte * static_cast<int64_t>(std::min(text.size(), new_size));
+      if (!is_over) line.reading_time = std::min(line.reading_time, end_time - line.time);
+      lines_.insert(lines_.begin() + earlier_count, std::move(line));
+      rest.remove_suffix(text.size());
       if (rest.ends_with(' ')) rest.remove_suffix(1);
+      if (rest.size() <= shown_size_) break;
     }
+    if (sentence.is_final) shown_size_ = 0;
+    if (lines_.size() > max_waiting_count)
+      throw std::runtime_error(fmt::format("more than {} lines are waiting to be shown", max_waiting_count));
   }
 
   const ResultWriter write_result_;
+  const bool has_replay_count_;
   SentenceReader reader_;
-  /// In ascending order of their times.
-  std::deque<std::pair<SourceTime, std::string>> lines_;
+  ReplayTracker tracker_;
+  std::deque<Line> lines_;
+  SourceTime next_line_time_ = SourceTime::min();
+  SourceTime busy_start_time_;
+  /// Of the sentence that is still growing.
+  size_t shown_size_ = 0;
 };
 
 }  // namespace

@@ -20,6 +20,9 @@ constexpr int max_chunks_per_utterance = 80;
 /// The decoder reports speech only some time after its start, and then uses the audio before it too.
 constexpr Duration speech_detection_time = 400ms;
 
+/// The sentence that stands for discarded audio.
+constexpr const char* omission_mark = "[...]";
+
 using Decoder = std::unique_ptr<ps_decoder_t, decltype(&ps_free)>;
 
 Decoder load_decoder(const std::string& model_directory) {
@@ -148,7 +151,11 @@ void SpeechRecognizer::recognize_until_stopped(const std::stop_token& stop) {
     utterance_chunk_count = 0;
   };
   while (const std::optional<Chunk> chunk = take_chunk(stop)) {
-    if (chunk->follows_gap && utterance_chunk_count != 0) end_utterance();
+    if (chunk->follows_gap) {
+      if (utterance_chunk_count != 0) end_utterance();
+      const std::lock_guard lock(mutex_);
+      sentences_.push_back({{omission_mark, chunk->timestamp, chunk->timestamp}});
+    }
     origin = chunk->timestamp - decoded_duration;
     decoded_duration += Duration(1s) * std::ssize(chunk->samples) / model_sample_rate;
     ps_process_raw(decoder.get(), chunk->samples.data(), chunk->samples.size(), FALSE, FALSE);

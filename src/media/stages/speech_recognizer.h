@@ -17,8 +17,9 @@ class SpeechRecognizer {
  public:
   explicit SpeechRecognizer(StageParameters& parameters);
 
-  /// Discards the audio that has waited for the recognizer longer than `max_lag_ms`. Only audio that is far
-  /// ahead of real time blocks, and no longer than that. Throws if the recognizer has failed.
+  /// Discards the audio that has waited for the recognizer longer than `max_lag_ms`, and marks that with a
+  /// sentence. Only audio that is far ahead of real time blocks, and no longer than that. Throws if the
+  /// recognizer has failed.
   void add_audio(const AudioBlock& block, SourceTime timestamp);
   /// An utterance yields about one sentence per second while it grows, and a final one with its words.
   std::vector<Sentence> take_sentences();

@@ -22,6 +22,9 @@ struct StageStart {
   bool is_analyser = false;
   /// See StageConfig::max_replay_time.
   bool has_sentences = false;
+  Duration max_replay_time{};
+  /// Results may name how many earlier units a successor needs.
+  bool has_replay_count = false;
 };
 
 /// Sends the result of the oldest unanswered live unit, with the flags of ExternalOutputHeader.

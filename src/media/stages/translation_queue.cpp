@@ -1,9 +1,11 @@
 #include "media/stages/translation_queue.h"
 
+#include <fmt/format.h>
+
 namespace tracksplit {
 namespace {
 
-constexpr size_t max_waiting_count = 8;
+constexpr size_t max_waiting_count = 256;
 /// Above the default `max_lag_ms`, so that audio in real time does not wait.
 constexpr int default_max_lead_s = 8;
 /// The audio then waits without a limit, so that the lease moves away from a translator that hangs.
@@ -20,7 +22,8 @@ TranslationQueue::TranslationQueue(TranslatorConfig config, StageParameters& par
 }
 
 void TranslationQueue::add_text(std::string text, SourceTime arrival_time) {
-  if (texts_.size() >= max_waiting_count) return;
+  if (texts_.size() == max_waiting_count)
+    throw std::runtime_error(fmt::format("{} sentences are waiting for the translator", max_waiting_count));
   texts_.push_back(std::move(text));
   arrival_times_.push_back(arrival_time);
 }

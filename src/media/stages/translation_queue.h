@@ -13,7 +13,7 @@ class TranslationQueue {
  public:
   TranslationQueue(TranslatorConfig config, StageParameters& parameters);
 
-  /// Skips `text` if too many sentences are waiting.
+  /// Throws if sentences come much faster than they are translated.
   void add_text(std::string text, SourceTime arrival_time);
   /// The `arrival_time` of the first text whose translation has not been taken.
   SourceTime get_replay_time() const { return arrival_times_.empty() ? no_replay : arrival_times_.front(); }

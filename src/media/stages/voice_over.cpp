@@ -1,5 +1,7 @@
 #include "media/stages/voice_over.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace tracksplit {
@@ -9,6 +11,9 @@ constexpr float attenuated_gain = 0.2F;
 constexpr float gain_ramp_seconds = 0.05F;
 /// Bounds the lag of a translation.
 constexpr Duration max_waiting_duration = 10s;
+/// A takeover restarts the current sentence, which must not cost a later one its speech.
+constexpr Duration max_catch_up_duration = 2 * max_waiting_duration;
+constexpr size_t max_waiting_count = 1024;
 
 Duration get_duration(size_t sample_count, int sample_rate) {
   return Duration(1s) * static_cast<int64_t>(sample_count) / sample_rate;
@@ -19,6 +24,7 @@ Duration get_duration(size_t sample_count, int sample_rate) {
 void VoiceOver::mix_speech(AudioBlock& block, SourceTime timestamp, std::vector<Sentence>& sentences,
                            bool may_start) {
   if (std::exchange(sample_rate_, block.sample_rate) != block.sample_rate) samples_.clear();
+  if (is_idle()) is_catching_up_ = false;
   queue_sentences(sentences);
   if (may_start && samples_.empty() && !waiting_sentences_.empty())
     sentences.push_back(start_sentence(timestamp));
@@ -34,6 +40,11 @@ void VoiceOver::mix_speech(AudioBlock& block, SourceTime timestamp, std::vector<
   }
 }
 
+SourceTime VoiceOver::get_replay_time(bool is_audible) const {
+  return std::min(is_audible ? current_replay_time_ : no_replay,
+                  waiting_sentences_.empty() ? no_replay : waiting_sentences_.front().replay_time);
+}
+
 void VoiceOver::queue_sentences(std::vector<Sentence>& sentences) {
   for (Sentence& sentence : std::exchange(sentences, {})) {
     Duration waiting_duration = get_duration(samples_.size(), sample_rate_);
@@ -41,9 +52,14 @@ void VoiceOver::queue_sentences(std::vector<Sentence>& sentences) {
       waiting_duration += get_duration(waiting.speech.samples.size(), waiting.speech.sample_rate);
     if (sentence.speech.samples.empty()) {
       sentences.push_back(std::move(sentence));
-    } else if (waiting_duration < max_waiting_duration) {
-      waiting_sentences_.push_back(std::move(sentence));
+      continue;
     }
+    if (waiting_sentences_.size() == max_waiting_count)
+      throw std::runtime_error(fmt::format("{} sentences are waiting for the voice-over", max_waiting_count));
+    is_catching_up_ |= sentence.replay_time <= replay_end_;
+    if (waiting_duration >= (is_catching_up_ ? max_catch_up_duration : max_waiting_duration))
+      sentence.speech.samples = std::vector<int16_t>();
+    waiting_sentences_.push_back(std::move(sentence));
   }
 }
 
@@ -51,6 +67,13 @@ Sentence VoiceOver::start_sentence(SourceTime timestamp) {
   Sentence sentence = std::move(waiting_sentences_.front());
   waiting_sentences_.pop_front();
   const Speech speech = std::exchange(sentence.speech, {});
+  sentence.start = sentence.end = timestamp;
+  sentence.words.clear();
+  if (speech.samples.empty()) {
+    has_skipped_speech_ = true;
+    return sentence;
+  }
+  current_replay_time_ = sentence.replay_time;
   const auto input_count = static_cast<int>(speech.samples.size());
   std::vector<float> samples(av_rescale(input_count, sample_rate_, speech.sample_rate));
   const auto* input = reinterpret_cast<const uint8_t*>(speech.samples.data());
@@ -59,9 +82,7 @@ Sentence VoiceOver::start_sentence(SourceTime timestamp) {
                                              {AV_SAMPLE_FMT_FLT, sample_rate_, 1}, &output,
                                              static_cast<int>(samples.size())));
   samples_.assign(samples.begin(), samples.end());
-  sentence.start = timestamp;
-  sentence.end = timestamp + get_duration(samples_.size(), sample_rate_);
-  sentence.words.clear();
+  sentence.end += get_duration(samples_.size(), sample_rate_);
   return sentence;
 }
 

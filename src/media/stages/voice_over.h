@@ -11,15 +11,19 @@ namespace tracksplit {
 class VoiceOver {
  public:
   /// Takes the `sentences` that have speech, and adds each again, with the times of its speech, in the call
-  /// in which that starts. It skips a sentence while too much speech is waiting, and starts none without
-  /// `may_start`.
+  /// in which that starts. While too much speech is waiting, a further sentence keeps only its text and its
+  /// turn. It starts none without `may_start`.
   void mix_speech(AudioBlock& block, SourceTime timestamp, std::vector<Sentence>& sentences, bool may_start);
   /// How many of the latest blocks have had no speech.
   size_t get_idle_block_count() const { return idle_block_count_; }
-  /// Of the first sentence that has not started.
-  SourceTime get_replay_time() const {
-    return waiting_sentences_.empty() ? no_replay : waiting_sentences_.front().replay_time;
-  }
+  bool is_idle() const { return samples_.empty() && waiting_sentences_.empty(); }
+  /// Of the first sentence that has not started, or with `is_audible` of the one that started last.
+  SourceTime get_replay_time(bool is_audible) const;
+  /// True once after each sentence that was added without its speech.
+  bool take_skip_mark() { return std::exchange(has_skipped_speech_, false); }
+  /// The input up to `timestamp` is a predecessor's.
+  void extend_replay(SourceTime timestamp) { replay_end_ = timestamp; }
+  SourceTime get_replay_end() const { return replay_end_; }
 
  private:
   void queue_sentences(std::vector<Sentence>& sentences);
@@ -31,6 +35,11 @@ class VoiceOver {
   int sample_rate_ = 0;
   size_t idle_block_count_ = 0;
   float gain_ = 1;
+  SourceTime current_replay_time_ = no_replay;
+  SourceTime replay_end_ = SourceTime::min();
+  /// It has taken sentences over from a predecessor, and has had no pause since.
+  bool is_catching_up_ = false;
+  bool has_skipped_speech_ = false;
 };
 
 }  // namespace tracksplit

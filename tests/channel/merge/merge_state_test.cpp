@@ -118,6 +118,22 @@ TEST(MergeState, LaterStagesGetSilenceForTheFallbackOfAPrivacyStage) {
   }
 }
 
+TEST(MergeState, KeepsTheReplayOfAStageWithoutSentencesOutsideItsCheckpoints) {
+  ChannelConfig config = Log::make_config();
+  config.request = {.format = MediaFormat::h264_aac, .rates = {.audio = {20ms}}};
+  Log log(config);
+  log.append(GrantRecord{Log::denoise, {Term{1}, 1}});
+  for (uint16_t index = 0; index < 100; ++index) {
+    log.add_unit(Source::audio, index * 20ms, 20ms);
+    log.append(DecisionRecord{
+        .track = Log::denoise, .position = Position{index}, .epoch = {Term{1}, 1}, .replay_count = index});
+    log.process_all();
+  }
+  EXPECT_EQ(log.state.get_buffers().find_replay_start(Log::denoise, Position{100}), Position{1});
+  EXPECT_GT(decode<ChannelSnapshot>(log.state.create_checkpoint().snapshot).first_positions.audio,
+            Position{90});
+}
+
 TEST(MergeState, ReplayOfRealVideoCoversTheHoldTimeOfALostFace) {
   ChannelConfig config = Log::make_config();
   config.request = {.format = MediaFormat::h264_aac, .rates = {.video = {40ms}}};

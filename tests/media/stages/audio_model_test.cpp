@@ -44,6 +44,39 @@ std::vector<std::string> list_captions(const std::vector<Unit>& input) {
   return lines;
 }
 
+/// Returns the results of a lease that gets `input` from `replay_index` on, and is live from `first_index`
+/// on.
+std::vector<StageResult> run_lease(const std::filesystem::path& program_directory, const OfferLease& offer,
+                                   const std::vector<Unit>& input, size_t replay_index, size_t first_index) {
+  StageHarness harness(program_directory, offer);
+  for (size_t index = replay_index; index < input.size(); ++index) {
+    Unit unit = input[index];
+    if (index < first_index) unit.flags |= unit_flags::decode_only;
+    harness.stage->submit(Position{index}, unit);
+  }
+  harness.stage->flush();
+  EXPECT_TRUE(harness.wait_for_results(input.size() - first_index)) << harness.failure.value_or("");
+  return harness.results;
+}
+
+/// Returns the output if a successor takes over from the lease with `results` at `first_index`.
+std::vector<Unit> run_successor(const std::filesystem::path& program_directory, const OfferLease& offer,
+                                const std::vector<Unit>& input, const std::vector<StageResult>& results,
+                                size_t first_index) {
+  std::vector<Unit> output = input;
+  for (size_t index = 0; index < first_index; ++index) output[index].payload = results.at(index).payload;
+  const size_t replay_index = first_index - results.at(first_index - 1).replay_count;
+  for (const StageResult& result : run_lease(program_directory, offer, input, replay_index, first_index))
+    output[to_integer(result.position)].payload = result.payload;
+  return output;
+}
+
+std::string join_texts(const std::vector<Sentence>& sentences) {
+  std::string text;
+  for (const Sentence& sentence : sentences) text += sentence.text;
+  return text;
+}
+
 std::string repeat_text(const std::string& text, int count) {
   return fmt::format("{}", fmt::join(std::vector(count, text), ""));
 }
@@ -181,6 +214,120 @@ TEST_F(AudioModelTest, CaptionsShowEveryWordWhileItIsSpoken) {
   }
 }
 
+TEST_F(AudioModelTest, CaptionsShowEveryLineOfSentencesThatAreOverAcrossAnyFailover) {
+  const std::string first =
+      "Whatever anybody tells you, please do not ever give this medicine to children under "
+      "twelve or take it together with alcohol";
+  const std::vector<Unit> input =
+      write_sentences(generate_silence(6), {{{first}}, {{"Ask a doctor."}}, {{"Bye."}}});
+  const OfferLease captions = make_stage_offer("captions", Source::audio);
+  const std::vector<StageResult> results = run_lease(STAGE_PROGRAM_DIRECTORY, captions, input, 0, 0);
+  for (const size_t first_index : {1, 2, 40, 100, 150}) {
+    std::vector<Unit> lines = run_successor(STAGE_PROGRAM_DIRECTORY, captions, input, results, first_index);
+    std::erase_if(lines, [](const Unit& unit) { return unit.payload.empty(); });
+    std::string text;
+    for (const Unit& line : lines) text += std::string(line.payload.as_text()) + ' ';
+    EXPECT_EQ(text, first + " Ask a doctor. Bye. ") << first_index;
+    for (size_t index = 1; index < lines.size(); ++index)
+      EXPECT_GE(lines[index].timestamp - lines[index - 1].timestamp, lines[index - 1].payload.size() * 25ms);
+  }
+}
+
+TEST_F(AudioModelTest, CaptionsDoNotRepeatTheLinesOfEarlierVersions) {
+  std::vector<Unit> input = generate_silence(10);
+  const std::string start = repeat_text("one ", 15);
+  const std::string middle = repeat_text("two ", 15);
+  const std::vector<Transcript> versions{
+      {start, false}, {start + middle, false}, {start + middle + "end", true}};
+  for (size_t index = 0; index < versions.size(); ++index)
+    input[100 * index].payload = embed_transcript(input[100 * index].payload, versions[index]).value();
+  EXPECT_THAT(list_captions(input),
+              ElementsAre(HasSubstr("one"), HasSubstr("one two"), HasSubstr("two end")));
+}
+
+TEST_F(AudioModelTest, StereoOfOppositePolarityDoesNotCancelInMono) {
+  install_model(R"({"mode": "annotate"})",
+                "answer['sentences'] = [{'text': 'loud'}] * (max(samples) > 9000)");
+  for (const char* sign : {"", "-"}) {
+    const std::vector<Unit> input = clips.generate_units(
+        fmt::format("-f lavfi -i 'aevalsrc=0.5*sin(6000*t)|{}0.5*sin(6000*t):s=48000:d=1' -c:a aac", sign));
+    EXPECT_GT(read_sentences(run_model(input)).size(), input.size() - 5) << sign;
+  }
+}
+
+TEST_F(AudioModelTest, SuccessorOfTheRecognizerCompletesTheUtteranceInProgress) {
+  const std::vector<Unit> input = clips.generate_units(
+      "-f lavfi -i \"flite=text='good morning and welcome to the show':voice=slt\" "
+      "-af aresample=48000,adelay=1000,apad=whole_dur=20 -c:a aac");
+  const OfferLease transcribe = make_stage_offer("transcribe", Source::audio, {{"max_lag_ms", 120'000}});
+  const std::vector<StageResult> results = run_lease(STAGE_PROGRAM_DIRECTORY, transcribe, input, 0, 0);
+  std::vector<Sentence> sentences =
+      read_sentences(run_successor(STAGE_PROGRAM_DIRECTORY, transcribe, input, results, 130));
+  std::erase_if(sentences, [](const Sentence& sentence) { return !sentence.is_final; });
+  // The speech starts after 1 s, and the successor after 2.8 s.
+  ASSERT_FALSE(sentences.empty());
+  EXPECT_LT(sentences.front().start - input[0].timestamp, 1500ms);
+}
+
+TEST_F(AudioModelTest, SuccessorOfTheTranslatorRepeatsAnInterruptedSentence) {
+  std::vector<Unit> input = generate_silence(40);
+  input[1].payload = embed_transcript(input[1].payload, {"the house is red", true}).value();
+  const OfferLease translate = make_stage_offer("translate", Source::audio, {{"max_lag_ms", 120'000}});
+  const std::vector<StageResult> results = run_lease(STAGE_PROGRAM_DIRECTORY, translate, input, 0, 0);
+  const auto start = std::ranges::find_if(results, [](const StageResult& result) {
+    return result.payload.as_text().find("roja") != std::string_view::npos;
+  });
+  ASSERT_NE(start, results.end());
+  const std::vector<Unit> output =
+      run_successor(STAGE_PROGRAM_DIRECTORY, translate, input, results, start - results.begin() + 10);
+  EXPECT_THAT(join_texts(read_sentences(output)), testing::ContainsRegex("roja.*roja"));
+}
+
+/// Speaks each sentence for 4 s, half a second of wall time or 100 blocks after it has arrived.
+constexpr const char* slow_speaker = R"(import time
+    pending = pending if index else []
+    pending += [(time.monotonic(), index, block["timestamp_us"], each["text"]) for each in block["sentences"]]
+    answer["sentences"] = []
+    if pending and (time.monotonic() > pending[0][0] + 0.5 or index > pending[0][1] + 100):
+        speech = {"sample_rate": 8000, "sample_count": 32000}
+        answer["sentences"], data = [{"text": pending.pop(0)[3], "speech": speech}], b"\0\100\0\0\0\300\0\0" * 8000
+    answer["replay_from_us"] = pending[0][2] if pending else None)";
+
+TEST_F(AudioModelTest, SentenceThatIsNotSpokenKeepsItsTextAndIsMarked) {
+  install_model(R"({"mode": "speak"})", slow_speaker);
+  std::vector<Unit> units = write_sentences(generate_silence(20), {{{"a"}}, {{"b"}}, {{"c"}}, {{"d"}}});
+  size_t marked_count = 0;
+  for (const StageResult& result : run_lease(clips.get_path(""), offer, units, 0, 0)) {
+    units[to_integer(result.position)].payload = result.payload;
+    marked_count += (result.flags & unit_flags::untranslated) != 0 ? 1 : 0;
+  }
+  const std::vector<Sentence> sentences = read_sentences(units);
+  ASSERT_EQ(join_texts(sentences), "abcd");
+  EXPECT_EQ(sentences.back().start, sentences.back().end);
+  EXPECT_EQ(marked_count, 1);
+}
+
+TEST_F(AudioModelTest, SuccessorWaitsForItsServiceAndSkipsNoSpeechWhileItCatchesUp) {
+  offer.track.stage.max_replay_time = 60s;
+  install_model(R"({"mode": "speak"})", slow_speaker);
+  std::vector<Unit> units = write_sentences(generate_silence(22), {{{"a"}}, {{"b"}}, {{"c"}}, {{"d"}}});
+  for (const StageResult& result : run_lease(clips.get_path(""), offer, units, 0, 4))
+    units[to_integer(result.position)].payload = result.payload;
+  const std::vector<Sentence> sentences = read_sentences({units.begin() + 4, units.end()});
+  ASSERT_EQ(join_texts(sentences), "abcd");
+  EXPECT_LT(sentences.front().start - units[0].timestamp, 700ms);
+  EXPECT_GT(sentences.back().end - sentences.back().start, 3900ms);
+}
+
+TEST_F(AudioModelTest, SuccessorRepeatsASentenceThatWasDecidedInPart) {
+  offer.track.stage.max_replay_time = 1s;
+  install_model(R"({"mode": "speak"})", slow_speaker);
+  const std::vector<Unit> input = write_sentences(generate_silence(10), {{{"a"}}});
+  const std::vector<StageResult> results = run_lease(clips.get_path(""), offer, input, 0, 0);
+  ASSERT_NE(results.at(149).flags & unit_flags::continued, 0);
+  EXPECT_EQ(join_texts(read_sentences(run_successor(clips.get_path(""), offer, input, results, 150))), "aa");
+}
+
 TEST_F(AudioModelTest, BundledTranslationHasSubtitlesInItsLanguage) {
   std::vector<Unit> input = generate_silence(20);
   input[0].payload = embed_transcript(input[0].payload, {"the house is red", true}).value();
@@ -201,18 +348,7 @@ TEST_F(AudioModelTest, SuccessorOfAnyDecisionSpeaksTheRemainingSentencesOnce) {
     answer["replay_from_us"] = pending[0][1] if pending else None)");
   const std::vector<Unit> input =
       write_sentences(generate_silence(3), {{{std::string(600, 'a')}}, {{std::string(600, 'b')}}, {{"c"}}});
-  const auto run_lease = [&](size_t replay_index, size_t first_index) {
-    StageHarness harness(clips.get_path(""), offer);
-    for (size_t index = replay_index; index < input.size(); ++index) {
-      Unit unit = input[index];
-      if (index < first_index) unit.flags |= unit_flags::decode_only;
-      harness.stage->submit(Position{index}, unit);
-    }
-    harness.stage->flush();
-    EXPECT_TRUE(harness.wait_for_results(input.size() - first_index)) << harness.failure.value_or("");
-    return harness.results;
-  };
-  const std::vector<StageResult> results = run_lease(0, 0);
+  const std::vector<StageResult> results = run_lease(clips.get_path(""), offer, input, 0, 0);
   ASSERT_EQ(results.size(), input.size());
   const auto is_continued = [&](size_t index) { return (results[index].flags & unit_flags::continued) != 0; };
   size_t sentence_count = 0;
@@ -220,13 +356,8 @@ TEST_F(AudioModelTest, SuccessorOfAnyDecisionSpeaksTheRemainingSentencesOnce) {
     const bool ends_sentence = is_continued(end - 2) && !is_continued(end - 1);
     sentence_count += ends_sentence ? 1 : 0;
     if (!ends_sentence && end != 2 && end != 5 && end != 12) continue;
-    std::vector<Unit> output = input;
-    for (size_t index = 0; index < end; ++index) output[index].payload = results[index].payload;
-    for (const StageResult& result : run_lease(end - results[end - 1].replay_count, end))
-      output[to_integer(result.position)].payload = result.payload;
-    std::string text;
-    for (const Sentence& sentence : read_sentences(output)) text += sentence.text;
-    EXPECT_EQ(text, "abc") << end;
+    const std::vector<Unit> output = run_successor(clips.get_path(""), offer, input, results, end);
+    EXPECT_EQ(join_texts(read_sentences(output)), "abc") << end;
     const std::vector<float> samples = clips.decode_audio(output);
     const auto loud_count =
         std::ranges::count_if(samples, [](float sample) { return std::abs(sample) > 0.02; });

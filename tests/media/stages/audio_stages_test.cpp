@@ -264,6 +264,7 @@ TEST(Transcribe, KeepsAnsweringWhileTheRecognizerIsStalledAndThenSkipsAhead) {
   for (int count = 0; count < 30 && !has_recognized("much"); ++count) ASSERT_TRUE(submit_units(later_speech));
   EXPECT_TRUE(has_recognized("much"));
   EXPECT_FALSE(has_recognized("welcome"));
+  EXPECT_TRUE(has_recognized("[...]"));
 }
 
 TEST(StageCheck, NamesWhatWouldFailEveryLease) {
