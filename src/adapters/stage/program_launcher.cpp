@@ -12,6 +12,7 @@
 
 #include "adapters/stage/external_protocol.h"
 #include "base/core/timing.h"
+#include "base/process/process_group.h"
 #include "base/security/sandbox.h"
 
 namespace tracksplit {
@@ -126,7 +127,7 @@ std::filesystem::path ProgramLauncher::find_program(const std::string& kind) con
 }
 
 void ProgramLauncher::kill_process(pid_t process_id) {
-  kill(process_id, SIGKILL);
+  kill_process_tree(process_id);
   cpu_meter_.remove_process(process_id);
   killed_process_ids_.push_back(process_id);
   if (!reap_timer_->is_running()) reap_timer_->start_at(runtime_.now() + reap_interval);

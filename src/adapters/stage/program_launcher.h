@@ -18,7 +18,7 @@ class ProgramLauncher;
 /// Returns a connected pair: a non-blocking socket for this process, and a blocking one for a program.
 std::pair<UniqueDescriptor, UniqueDescriptor> create_program_sockets();
 
-/// A running stage program. Destroying it kills the program without waiting for it.
+/// A running stage program. Destroying it kills the program and its descendants without waiting for them.
 class StageProgram {
  public:
   StageProgram(ProgramLauncher& launcher, pid_t process_id, UniqueDescriptor socket)

@@ -42,14 +42,16 @@ void send_descriptor(int socket, int descriptor) {
 }
 
 StageServer::StageServer(Runtime& runtime, ProgramLauncher& launcher, std::filesystem::path path,
-                         Source source, std::function<void()> on_change)
+                         Source source, std::function<void()> on_change, Duration load_timeout)
     : runtime_(runtime),
       launcher_(launcher),
       path_(std::move(path)),
       source_(source),
       on_change_(std::move(on_change)),
       restart_delay_(min_restart_delay),
-      start_timer_(runtime.create_timer([this] { start_program(); })) {
+      load_timeout_(load_timeout),
+      start_timer_(runtime.create_timer([this] { start_program(); })),
+      load_timer_(runtime.create_timer([this] { handle_load_timeout(); })) {
   start_timer_->start_at(runtime.now());
 }
 
@@ -66,6 +68,7 @@ void StageServer::start_program() {
   send_server_start_line(program_->get_socket(), source_);
   launcher_.get_poller().add(program_->get_socket(), EPOLLIN, [this](uint32_t) { read_output(); });
   state_ = State::loading;
+  load_timer_->start_at(runtime_.now() + load_timeout_);
   on_change_();
 }
 
@@ -99,6 +102,12 @@ void StageServer::read_output() {
       return stop_program(error.what());
     }
   }
+}
+
+void StageServer::handle_load_timeout() {
+  if (state_ != State::loading) return;
+  stop_program(fmt::format("was not ready within load_timeout_ms={}", load_timeout_ / 1ms));
+  load_timeout_ *= 2;
 }
 
 UniqueDescriptor StageServer::open_session() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "adapters/stage/external_stage.h"
 #include "adapters/stage/program_launcher.h"
 #include "base/core/unit.h"
 
@@ -16,9 +17,10 @@ class StageServer {
  public:
   enum class State : uint8_t { loading, ready, stopped };
 
-  /// `on_change` runs after each change of state, never inside this call.
+  /// `on_change` runs after each change of state, never inside this call. A program that is not ready within
+  /// `load_timeout` is restarted with twice that time, so that even a slow one loads in the end.
   StageServer(Runtime& runtime, ProgramLauncher& launcher, std::filesystem::path path, Source source,
-              std::function<void()> on_change);
+              std::function<void()> on_change, Duration load_timeout = external_stage_startup_timeout);
   StageServer(const StageServer&) = delete;
   StageServer& operator=(const StageServer&) = delete;
   ~StageServer();
@@ -33,6 +35,7 @@ class StageServer {
  private:
   void start_program();
   void read_output();
+  void handle_load_timeout();
   void stop_program(const std::string& cause);
 
   Runtime& runtime_;
@@ -50,7 +53,9 @@ class StageServer {
   std::string stop_cause_;
   Instant last_answer_time_;
   Duration restart_delay_;
+  Duration load_timeout_;
   std::unique_ptr<Timer> start_timer_;
+  std::unique_ptr<Timer> load_timer_;
 };
 
 }  // namespace tracksplit

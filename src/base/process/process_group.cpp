@@ -28,6 +28,17 @@ void create_process_group() {
   fcntl(STDIN_FILENO, F_SETFL, O_ASYNC);
 }
 
+std::vector<pid_t> list_child_ids(pid_t process_id) {
+  std::vector<pid_t> ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process_id), error), end;
+       thread != end; thread.increment(error)) {
+    std::ifstream children(thread->path() / "children");
+    for (pid_t id = 0; children >> id;) ids.push_back(id);
+  }
+  return ids;
+}
+
 Duration to_duration(timeval time) { return std::chrono::seconds(time.tv_sec) + Duration(time.tv_usec); }
 
 }  // namespace
@@ -86,13 +97,8 @@ void ProcessGroup::kill_and_wait() {
 
 std::vector<pid_t> ProcessGroup::get_process_ids() const {
   if (exit_status_) return {};
-  std::vector<pid_t> ids{leader_id_};
-  std::error_code error;
-  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", leader_id_), error), end;
-       thread != end; thread.increment(error)) {
-    std::ifstream children(thread->path() / "children");
-    for (pid_t id = 0; children >> id;) ids.push_back(id);
-  }
+  std::vector<pid_t> ids = list_child_ids(leader_id_);
+  ids.insert(ids.begin(), leader_id_);
   return ids;
 }
 
@@ -109,6 +115,13 @@ ProcessUsage ProcessGroup::sample_usage() {
   total.cpu_time = std::max(total.cpu_time, usage_.cpu_time);
   total.peak_rss_bytes = std::max(total.peak_rss_bytes, usage_.peak_rss_bytes);
   return usage_ = total;
+}
+
+void kill_process_tree(pid_t process_id) {
+  // A stopped process starts no further child and reaps none, so the ids of its children stay valid.
+  if (kill(process_id, SIGSTOP) != 0) return;
+  for (const pid_t child_id : list_child_ids(process_id)) kill_process_tree(child_id);
+  kill(process_id, SIGKILL);
 }
 
 std::string describe_wait_status(int status) {

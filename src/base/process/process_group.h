@@ -49,6 +49,9 @@ class ProcessGroup {
   ProcessUsage usage_;
 };
 
+/// Sends SIGKILL to a child process and to its descendants, whatever their process groups.
+void kill_process_tree(pid_t process_id);
+
 /// Such as "exited with status 1" or "was killed by SIGSEGV".
 std::string describe_wait_status(int status);
 

@@ -22,6 +22,23 @@ pid_t run_lease(StageHarness& harness, const OfferLease& offer) {
   return nlohmann::json::parse(harness.results.back().payload.as_text()).at("pid");
 }
 
+TEST(ProgramLauncher, KillsTheChildOfAProgramWithItsLease) {
+  StageHarness harness(TEST_PROGRAM_DIRECTORY,
+                       make_stage_offer("scripted", Source::audio, {{"behavior", "hang_in_child"}}));
+  harness.stage->submit(Position{}, {});
+  ASSERT_TRUE(harness.wait_for_results(1));
+  // This link is absent once the process has exited, even if nobody reaps it.
+  const std::filesystem::path program_link =
+      std::filesystem::path("/proc") / harness.results[0].payload.as_text() / "exe";
+  const auto has_exited = [&] {
+    std::error_code error;
+    return std::filesystem::read_symlink(program_link, error).empty();
+  };
+  ASSERT_FALSE(has_exited());
+  harness.stage.reset();
+  EXPECT_TRUE(harness.run_until(has_exited));
+}
+
 TEST(ProgramLauncher, LeaseTakesTheSpareProgramUnlessThatHasExited) {
   const OfferLease offer = make_stage_offer("scripted", Source::audio, {{"behavior", "describe"}});
   StageHarness harness(TEST_PROGRAM_DIRECTORY, offer);

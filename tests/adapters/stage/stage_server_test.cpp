@@ -52,6 +52,21 @@ TEST(StageServer, FailsItsLeasesAndRestartsAfterACrash) {
   EXPECT_NE(harness.results[1].payload, harness.results[0].payload);
 }
 
+TEST(StageServer, IsRestartedWithMoreTimeUntilItLoadsWithinItsTimeout) {
+  EventLoop loop;
+  ProgramLauncher launcher(loop, loop.get_poller(), {TEST_PROGRAM_DIRECTORY});
+  std::vector<State> states;
+  std::optional<StageServer> server;
+  const auto record_state = [&] {
+    if (states.emplace_back(server->get_state()) == State::ready) loop.stop();
+  };
+  server.emplace(loop, launcher, launcher.list_servers().at("slow"), Source::audio, record_state, 100ms);
+  loop.run();
+  ASSERT_GT(states.size(), 3);
+  states.resize(3);
+  EXPECT_THAT(states, testing::ElementsAre(State::loading, State::stopped, State::loading));
+}
+
 TEST(StageServer, MayDeclineAPool) {
   const OfferLease offer = make_stage_offer("shared", Source::video);
   StageHarness harness(TEST_PROGRAM_DIRECTORY, offer);
