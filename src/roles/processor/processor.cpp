@@ -89,6 +89,7 @@ class Processor::Impl {
   void start_drain(std::function<void()> on_drained) {
     on_drained_ = std::move(on_drained);
     is_draining_ = true;
+    drain_deadline_ = runtime_.now() + options_.max_drain_duration;
     directory_.announce_drain();
     for (const LeaseKey& key : list_leases([](const LeaseRunner&) { return true; })) {
       if (is_preemptible(reservations_.get_reservation(key)))
@@ -423,6 +424,8 @@ class Processor::Impl {
 
   void finish_drain() {
     if (!on_drained_) return;
+    if (reservations_.compute_load().leaving.track_count != 0 && runtime_.now() < drain_deadline_)
+      return drain_timer_->start_at(std::min(runtime_.now() + options_.drain_timeout, drain_deadline_));
     if (!leases_.empty()) spdlog::warn("drain timed out with track_count={}", leases_.size());
     std::exchange(on_drained_, nullptr)();
   }
@@ -450,6 +453,7 @@ class Processor::Impl {
   uint64_t abandoned_lease_count_ = 0;
   uint64_t stage_error_count_ = 0;
   bool is_draining_ = false;
+  Instant drain_deadline_;
   bool is_saturated_ = false;
   std::function<void()> on_drained_;
   std::unique_ptr<Timer> resume_timer_;

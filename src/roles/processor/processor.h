@@ -27,6 +27,8 @@ struct ProcessorOptions {
   ProgramLauncher* launcher = nullptr;
   /// A drain ends after this time even if leases remain; their mergers then fail over.
   Duration drain_timeout = 20s;
+  /// Up to this time it continues while a lease is moving, because the successor's stage may be loading.
+  Duration max_drain_duration = 300s;
 };
 
 /// Runs the stages of the tracks that channel leaders lease to this node. It stores nothing.

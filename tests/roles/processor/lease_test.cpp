@@ -255,6 +255,21 @@ TEST(ProcessorDrain, EndsAtItsTimeout) {
   EXPECT_EQ(drained_count, 1);
 }
 
+TEST(ProcessorDrain, ContinuesWhileALeaseIsMovingUpToALimit) {
+  ProcessorCluster cluster;
+  const OfferLease offer = make_offer(1);
+  ASSERT_EQ(cluster.merger.offer_lease(offer), "accepted");
+  int drained_count = 0;
+  cluster.processor.start_drain([&] { ++drained_count; });
+  ReserveLease reservation = get_reservation_request(offer);
+  reservation.is_leaving = true;
+  cluster.merger.send(reservation);
+  cluster.simulation.run_for(ProcessorOptions().max_drain_duration - 1s);
+  EXPECT_EQ(drained_count, 0);
+  cluster.simulation.run_for(2s);
+  EXPECT_EQ(drained_count, 1);
+}
+
 TEST(ProcessorStatus, ReportsLeasesAndComputationTime) {
   ProcessorCluster cluster;
   const OfferLease offer = make_offer(1, {.cpu = 300us, .decode_cpu = 100us});
