@@ -6,7 +6,7 @@
 #include "roles/coordinator/admission/admission.h"
 #include "roles/coordinator/admission/reservation_change.h"
 #include "roles/coordinator/channels/parameter_changes.h"
-#include "roles/coordinator/pipelines/request_expansion.h"
+#include "roles/coordinator/pipelines/node_compatibility.h"
 
 namespace tracksplit {
 namespace {
@@ -43,7 +43,8 @@ IncarnationConfig make_incarnation_config(const ClusterState& state, ChannelRequ
     set_requested_settings(request, get_effective_settings(*stored));
   }
 
-  ChannelConfig config = expand_request(request, policy.pipelines, policy.retention);
+  ChannelConfig config =
+      expand_request_for_nodes(request, policy.pipelines, policy.retention, state.get_view().get_nodes());
   config.operator_settings = inherited.settings;
   config.operator_kbps = inherited.reserved_kbps;
   config.operator_max_kbps = inherited.max_kbps;

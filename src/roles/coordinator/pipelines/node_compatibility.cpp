@@ -1,0 +1,41 @@
+#include "roles/coordinator/pipelines/node_compatibility.h"
+
+#include <algorithm>
+
+#include "adapters/stage/media_stage_configs.h"
+#include "roles/coordinator/pipelines/request_expansion.h"
+
+namespace tracksplit {
+namespace {
+
+/// Earlier `translate` programs write no sentences, and earlier edges mislabel subtitles in HLS.
+constexpr uint16_t min_subtitle_version = 3;
+
+bool has_earlier_node(const std::map<NodeId, NodeEntry>& nodes, Role role, uint16_t version) {
+  return std::ranges::any_of(nodes, [&](const auto& item) {
+    const NodeEntry& node = item.second;
+    return node.role == role && node.state != NodeState::lost && node.protocol_version < version;
+  });
+}
+
+/// Its outputs then have the captions of `caption_output`.
+void remove_bundled_subtitles(PipelineConfig& pipeline) {
+  const PipelineStage* subtitles = find_stage(pipeline, pipeline.subtitle_output);
+  const PipelineStage* input = subtitles == nullptr ? nullptr : find_stage(pipeline, subtitles->input);
+  if (input == nullptr || input->config.kind != get_translate_config().kind) return;
+  pipeline.stages.erase(pipeline.stages.begin() + (subtitles - pipeline.stages.data()));
+  pipeline.subtitle_output.clear();
+}
+
+}  // namespace
+
+ChannelConfig expand_request_for_nodes(const ChannelRequest& request, std::vector<PipelineConfig> pipelines,
+                                       Duration retention, const std::map<NodeId, NodeEntry>& nodes) {
+  if (has_earlier_node(nodes, Role::audio_processor, min_subtitle_version) ||
+      has_earlier_node(nodes, Role::edge, min_subtitle_version)) {
+    std::ranges::for_each(pipelines, remove_bundled_subtitles);
+  }
+  return expand_request(request, pipelines, retention);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/stored/directory_entries.h"
+#include "roles/coordinator/pipelines/pipeline.h"
+
+namespace tracksplit {
+
+/// The result of expand_request, without what a node of an earlier release among `nodes` would get wrong.
+ChannelConfig expand_request_for_nodes(const ChannelRequest& request, std::vector<PipelineConfig> pipelines,
+                                       Duration retention, const std::map<NodeId, NodeEntry>& nodes);
+
+}  // namespace tracksplit
