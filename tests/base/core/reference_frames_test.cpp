@@ -29,11 +29,11 @@ TEST(ReferenceFrames, AnyMissingFrameMakesItIncomplete) {
 TEST(ReferenceFrames, IsBounded) {
   ReferenceFrames references = collect_frames({0});
   const Bytes payload = Bytes::copy_from(std::string(max_payload_size, 'x'));
-  for (uint64_t sequence = 1; sequence < 9; ++sequence)
+  for (uint64_t sequence = 1; sequence < 19; ++sequence)
     references.add_frame({.sequence = sequence, .payload = payload});
-  EXPECT_EQ(references.get_frames().size(), 5);
-  references.add_frame({.flags = unit_flags::keyframe, .sequence = 9, .payload = payload});
-  EXPECT_TRUE(references.is_complete_before(10));
+  EXPECT_EQ(references.get_frames().size(), 1 + max_gop_size / max_payload_size);
+  references.add_frame({.flags = unit_flags::keyframe, .sequence = 19, .payload = payload});
+  EXPECT_TRUE(references.is_complete_before(20));
 }
 
 }  // namespace
