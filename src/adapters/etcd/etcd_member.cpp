@@ -95,8 +95,9 @@ class EtcdMember::Supervisor {
           warning_time = Clock::now() + waiting_warning_interval;
         } else if (Clock::now() >= warning_time) {
           spdlog::warn(
-              "the etcd member waits for a quorum of its peers, or for all of them: unreachable=[{}]",
-              fmt::join(survey.unreachable_addresses, ", "));
+              "the etcd member waits for a quorum of its peers, or for all of them: unreachable=[{}] "
+              "unreadable_disks=[{}]",
+              fmt::join(survey.unreachable_addresses, ", "), fmt::join(list_unreadable_disks(survey), ", "));
           warning_time = Clock::now() + waiting_warning_interval;
           // The cause may have been temporary, such as a full disk.
           if (status_.is_disk_damaged) set_disk_revision(MemberStatus::unknown_revision, false);
@@ -111,6 +112,15 @@ class EtcdMember::Supervisor {
       set_phase(MemberPhase::waiting);
       sleep_for(retry_interval);
     }
+  }
+
+  std::vector<std::string> list_unreadable_disks(const PeerSurvey& survey) const {
+    std::vector<std::string> names;
+    if (status_.is_disk_damaged) names.push_back(status_.name);
+    for (const MemberStatus& peer : survey.peers) {
+      if (peer.is_disk_damaged) names.push_back(peer.name);
+    }
+    return names;
   }
 
   /// Timeouts double with each failed attempt, so that a slow machine does not repeat the same attempt
@@ -193,7 +203,11 @@ class EtcdMember::Supervisor {
     for (const auto& directory : {disk_.get_previous_path(), disk_.get_current_path()}) {
       if (!std::filesystem::exists(directory)) continue;
       std::optional<StoreContents> contents = read_directory(directory);
-      is_damaged |= !contents && MemberDisk::is_voter_directory(directory);
+      if (!contents && MemberDisk::is_voter_directory(directory)) {
+        // The previous directory is older than this one, and must not stand for it.
+        is_damaged = true;
+        disk_contents_ = {disk_.get_previous_path()};
+      }
       if (contents && contents->leader.revision > disk_contents_.contents.leader.revision)
         disk_contents_ = {directory, std::move(*contents)};
     }

@@ -20,8 +20,11 @@ constexpr int64_t revisions_per_generation = int64_t{1} << 40;
 // A transaction also writes and reads the leader record.
 static_assert(max_transaction_write_count + 2 <= max_etcd_operation_count);
 
-/// About a megabyte.
-constexpr size_t page_entry_count = 512;
+constexpr size_t max_restore_entry_count = 512;
+/// etcd visits every key of a range for each page, so pages have as many entries as fit into this size.
+constexpr size_t page_size = size_t{1} << 20;
+constexpr size_t min_page_entry_count = 16;
+constexpr size_t max_page_entry_count = 16'384;
 constexpr Duration page_timeout = 10s;
 
 std::string encode_key(const std::string& prefix, std::string_view key) {
@@ -49,6 +52,15 @@ void append_range(const std::string& prefix, StoreContents& contents, const json
       contents.entries.push_back({std::move(key), std::move(value)});
     }
   }
+}
+
+/// Returns the limit for the page that follows `entries`. It grows gradually, because a small page says
+/// little.
+size_t compute_page_entry_count(const json& entries) {
+  size_t size = 1;
+  for (const json& entry : entries) size += entry.value("key", "").size() + entry.value("value", "").size();
+  return std::clamp(std::min(page_size * entries.size() / size, 8 * entries.size()), min_page_entry_count,
+                    max_page_entry_count);
 }
 
 LeaderRecord decode_leader(const std::string& prefix, const json& range) {
@@ -122,15 +134,28 @@ LeaderRecord EtcdMetadata::read_leader(Duration timeout) {
 
 StoreContents EtcdMetadata::read_contents() {
   StoreContents contents;
-  json request{{"key", encode_key(prefix_, "")},
-               {"range_end", encode_key(prefix_, "\xff")},
-               {"limit", page_entry_count}};
+  const std::string namespace_end = prefix_ + '\xff';
+  std::string first_key = prefix_;
+  std::string range_end = namespace_end;
+  json request{{"limit", min_page_entry_count}};
   while (true) {
+    request["key"] = absl::Base64Escape(first_key);
+    request["range_end"] = absl::Base64Escape(range_end);
     const json page = send_request("/v3/kv/range", request, page_timeout);
     append_range(prefix_, contents, page);
-    if (!page.value("more", false)) return contents;
     request.emplace("revision", page.at("header").at("revision"));
-    request["key"] = absl::Base64Escape(decode_field(page.at("kvs").back(), "key") + '\0');
+    if (page.value("more", false)) {
+      // Only the keys of one kind, such as "block/", have values of a similar size.
+      first_key = decode_field(page.at("kvs").back(), "key") + '\0';
+      const size_t separator = first_key.find('/', prefix_.size());
+      range_end = separator == std::string::npos ? first_key + '\0' : first_key.substr(0, separator) + '0';
+      request["limit"] = compute_page_entry_count(page.at("kvs"));
+    } else if (range_end != namespace_end) {
+      first_key = std::exchange(range_end, namespace_end);
+      request["limit"] = min_page_entry_count;
+    } else {
+      return contents;
+    }
   }
 }
 
@@ -157,9 +182,16 @@ void EtcdMetadata::restore_contents(const StoreContents& contents) {
   const auto write_page = [&] {
     send_request("/v3/kv/txn", {{"success", std::exchange(operations, json())}}, page_timeout);
   };
+  size_t size = 0;
   for (const StoreWrite& entry : contents.entries) {
+    const bool is_full =
+        operations.size() == max_restore_entry_count || size + entry.value.size() > max_batch_size;
+    if (is_full && !operations.empty()) {
+      write_page();
+      size = 0;
+    }
     operations.push_back(encode_put(prefix_, entry.key, entry.value));
-    if (operations.size() == page_entry_count) write_page();
+    size += entry.value.size();
   }
   operations.push_back(encode_put(prefix_, leader_key, ""));
   operations.push_back(encode_put(prefix_, generation_key,

@@ -20,6 +20,7 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration min_timeout = default_timing.silence_timeout;
 constexpr Duration max_timeout = default_timing.get_stall_timeout();
 constexpr Duration timeout_per_write = 1ms;
+constexpr Duration timeout_per_kibibyte = 1ms;
 /// Keeps a caller that retries at once from spinning while the member is down.
 constexpr Duration failure_delay = default_timing.get_min_jitter();
 constexpr Duration warning_interval = 10s;
@@ -86,7 +87,8 @@ class EtcdStore::Worker {
 };
 
 EtcdStore::EtcdStore(Runtime& runtime, EtcdStoreOptions options)
-    : worker_(std::make_unique<Worker>(runtime, std::move(options))) {}
+    : worker_(std::make_unique<Worker>(runtime, options)),
+      contents_worker_(std::make_unique<Worker>(runtime, std::move(options))) {}
 
 EtcdStore::~EtcdStore() = default;
 
@@ -96,16 +98,18 @@ void EtcdStore::read_leader(LeaderHandler on_done) {
 }
 
 void EtcdStore::read_contents(ContentsHandler on_done) {
-  worker_->submit_operation([](EtcdMetadata& member, Duration) { return member.read_contents(); },
-                            std::move(on_done));
+  contents_worker_->submit_operation([](EtcdMetadata& member, Duration) { return member.read_contents(); },
+                                     std::move(on_done));
 }
 
 void EtcdStore::commit(StoreTransaction transaction, LeaderHandler on_done) {
   worker_->submit_operation(
       [transaction = std::move(transaction), is_external = worker_->is_external()](EtcdMetadata& member,
                                                                                    Duration timeout) {
-        LeaderRecord record = member.commit_transaction(
-            transaction, timeout + timeout_per_write * std::ssize(transaction.writes));
+        Duration commit_timeout = timeout;
+        for (const StoreWrite& write : transaction.writes)
+          commit_timeout += timeout_per_write + timeout_per_kibibyte * (std::ssize(write.value) / 1024);
+        LeaderRecord record = member.commit_transaction(transaction, commit_timeout);
         if (!is_external) member.sync_commit_index(timeout);
         return record;
       },

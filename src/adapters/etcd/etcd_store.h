@@ -29,6 +29,8 @@ class EtcdStore final : public MetadataStore {
  private:
   class Worker;
   std::unique_ptr<Worker> worker_;
+  /// A large directory takes seconds to read, during which `worker_` must renew the leader record.
+  std::unique_ptr<Worker> contents_worker_;
 };
 
 }  // namespace tracksplit

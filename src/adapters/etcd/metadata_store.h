@@ -28,6 +28,9 @@ struct StoreTransaction {
 };
 
 inline constexpr size_t max_transaction_write_count = 1000;
+/// Large values are written in batches of this many bytes, which is well below etcd's default limit of 1.5
+/// MiB per request, and commits well within the timeout of the leader record.
+inline constexpr size_t max_batch_size = size_t{512} << 10;
 
 struct StoreContents {
   LeaderRecord leader;
@@ -45,6 +48,7 @@ class MetadataStore {
   virtual ~MetadataStore() = default;
 
   virtual void read_leader(LeaderHandler on_done) = 0;
+  /// Does not delay other requests.
   virtual void read_contents(ContentsHandler on_done) = 0;
   /// `on_done` receives the leader record after the transaction, whether or not it was applied.
   virtual void commit(StoreTransaction transaction, LeaderHandler on_done) = 0;

@@ -16,10 +16,14 @@ StartAction choose_start_action(const MemberStatus& self, const std::vector<Memb
   // The etcd that reads a disk has the id of its old member, so no other member of that cluster may run.
   if (count_waiting_members(peers) != peers.size()) return StartAction::wait;
   if (self.disk_revision == MemberStatus::unknown_revision) return StartAction::read_disk;
+  // A damaged disk may hold a write that only a minority has besides, and a new cluster would erase it.
+  const auto has_data = [](const MemberStatus& member) { return member.disk_revision > 0; };
+  const size_t readable_count = std::ranges::count_if(peers, has_data) + (has_data(self) ? 1 : 0);
+  if (std::ranges::any_of(peers, &MemberStatus::is_disk_damaged) &&
+      readable_count < compute_member_majority(peers.size() + 1))
+    return StartAction::wait;
   const bool has_latest_disk = std::ranges::all_of(peers, [&](const MemberStatus& peer) {
     if (peer.disk_revision == MemberStatus::unknown_revision) return false;
-    // An empty cluster must not replace a disk that an operator may still repair.
-    if (self.disk_revision == 0 && peer.is_disk_damaged) return false;
     return self.disk_revision != peer.disk_revision ? self.disk_revision > peer.disk_revision
                                                     : self.name < peer.name;
   });

@@ -5,7 +5,8 @@
 // disk again:
 // - While the others have a quorum, it joins them as a new learner.
 // - Otherwise all members stop, and each reads the revision of its own disk. The one with the highest
-//   revision bootstraps a new cluster with its metadata, and the others join that.
+//   revision bootstraps a new cluster with its metadata, and the others join that. If a disk is
+//   unreadable, that needs a majority of disks that have data.
 
 #include <cstdint>
 #include <string>
@@ -31,7 +32,7 @@ struct MemberStatus {
   MemberPhase phase = MemberPhase::waiting;
   /// While waiting: the revision of the leader record on its disk, or zero if there is none.
   int64_t disk_revision = unknown_revision;
-  /// The disk has been a voter's, but etcd cannot open it.
+  /// The disk has been a voter's, but etcd cannot open it, or there is no space for the copy that it opens.
   bool is_disk_damaged = false;
   /// The member votes in a cluster that a majority of the coordinators has joined.
   bool is_serving = false;

@@ -257,6 +257,30 @@ TEST_F(EtcdMemberTest, ANewClusterHasAllEntriesAndFencesTheOldLeader) {
   EXPECT_EQ(commit(1, {contents.leader.revision - (int64_t{1} << 40), "fenced", {}}).value, "");
 }
 
+TEST_F(EtcdMemberTest, ANewClusterHasEntriesThatExceedOneRequestAndPage) {
+  start_cluster();
+  std::map<std::string, std::string> expected_entries;
+  LeaderRecord record = read_contents(0).leader;
+  for (int batch = 0; batch < 12; ++batch) {
+    StoreTransaction transaction{record.revision, std::to_string(batch), {}};
+    for (int index = 0; index < 100; ++index) {
+      const std::string name = std::to_string(100 * batch + index);
+      transaction.writes.push_back({"block/" + name, name});
+      if (index >= 10) continue;
+      transaction.writes.push_back({"flat-" + name, name});
+      transaction.writes.push_back({"channel/" + name, name + std::string(100'000, 'x')});
+    }
+    for (const StoreWrite& write : transaction.writes) expected_entries[write.key] = write.value;
+    record = commit(0, transaction);
+  }
+  for (int index = 0; index < member_count; ++index) stop_member(index);
+  for (int index = 0; index < member_count; ++index) start_member(index);
+  const auto is_same_entry = [](const StoreWrite& actual, const auto& expected) {
+    return actual.key == expected.first && actual.value == expected.second;
+  };
+  EXPECT_TRUE(std::ranges::equal(read_contents(1).entries, expected_entries, is_same_entry));
+}
+
 TEST_F(EtcdMemberTest, EmptyDisksDoNotReplaceADamagedOne) {
   start_cluster();
   stop_member(2);

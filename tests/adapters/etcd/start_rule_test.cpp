@@ -55,6 +55,9 @@ TEST(StartRuleTest, OnlyTheMostCurrentDiskBootstraps) {
       {{make_waiting("a", 8), make_waiting("b", 9), make_running("c", MemberPhase::bootstrapping)},
        {wait, wait, wait}},
       {{make_waiting("a", 4), make_waiting("b", 5), damaged}, {wait, bootstrap, wait}},
+      {{make_waiting("a", 4), damaged, damaged}, {wait, wait, wait}},
+      {{make_waiting("a", 4), make_waiting("b", 0), damaged}, {wait, wait, wait}},
+      {{make_waiting("a", 4), make_waiting("b", 0), make_waiting("c", 0)}, {bootstrap, wait, wait}},
       {{make_waiting("a", 0), make_waiting("b", 0), damaged}, {wait, wait, wait}}};
   for (size_t index = 0; index < std::size(cases); ++index) {
     EXPECT_EQ(choose_actions(cases[index].first), cases[index].second) << "case " << index;

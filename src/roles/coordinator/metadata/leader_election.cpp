@@ -47,8 +47,7 @@ auto LeaderElection::guard_handler(Handler handler) {
 }
 
 void LeaderElection::request_commit() {
-  if (!is_leader_ || std::exchange(is_commit_requested_, true)) return;
-  if (!is_request_in_flight_) timer_->start_at(runtime_.now());
+  if (phase_ == Phase::leading && !is_commit_requested_) request_renewal();
 }
 
 void LeaderElection::resign_leadership(std::function<void()> on_resigned) {
@@ -71,9 +70,11 @@ void LeaderElection::start_request() {
   is_request_in_flight_ = true;
   if (is_resigning_) {
     complete_resignation();
-  } else if (is_leader_) {
+  } else if (phase_ != Phase::standby) {
+    if (loaded_contents_) start_leading();
     is_commit_requested_ = false;
-    transaction_ = {record_.revision, make_leader_value(), handlers_.take_writes()};
+    transaction_ = {record_.revision, make_leader_value(), {}};
+    if (phase_ == Phase::leading) transaction_.writes = handlers_.take_writes();
     send_transaction();
   } else {
     store_.read_leader(guard_handler([this](const auto& record) { handle_observation(record); }));
@@ -104,19 +105,33 @@ void LeaderElection::acquire_leadership() {
   store_.commit(transaction_, guard_handler([this](const std::optional<LeaderRecord>& record) {
                   if (!record || record->value != transaction_.leader_value) return finish_request(0us);
                   record_ = *record;
+                  phase_ = Phase::loading;
                   load_contents();
+                  finish_request(renewal_interval);
                 }));
 }
 
+// Only the record's holder writes entries, so they stay as they were read while every renewal succeeds.
 void LeaderElection::load_contents() {
-  store_.read_contents(guard_handler([this](const std::optional<StoreContents>& contents) {
-    if (contents && contents->leader.revision == record_.revision) {
-      is_leader_ = true;
-      spdlog::info("elected as the active coordinator: entry_count={}", contents->entries.size());
-      handlers_.on_elected(contents->entries);
-    }
-    finish_request(0us);
-  }));
+  store_.read_contents(
+      lifetime_.guard_callback([this, tenure = tenure_count_](std::optional<StoreContents> contents) {
+        if (tenure != tenure_count_) return;
+        if (!contents) return load_contents();
+        loaded_contents_ = std::move(contents);
+        request_renewal();
+      }));
+}
+
+void LeaderElection::request_renewal() {
+  is_commit_requested_ = true;
+  if (!is_request_in_flight_) timer_->start_at(runtime_.now());
+}
+
+void LeaderElection::start_leading() {
+  const StoreContents contents = *std::exchange(loaded_contents_, std::nullopt);
+  phase_ = Phase::leading;
+  spdlog::info("elected as the active coordinator: entry_count={}", contents.entries.size());
+  handlers_.on_elected(contents.entries);
 }
 
 void LeaderElection::send_transaction() {
@@ -130,21 +145,24 @@ void LeaderElection::handle_commit(const std::optional<LeaderRecord>& record) {
     step_down("the metadata store does not answer");
   } else if (record->value == transaction_.leader_value) {
     record_ = *record;
-    handlers_.on_committed();
+    if (phase_ == Phase::leading) handlers_.on_committed();
   } else {
     step_down("another coordinator holds the leader record");
   }
-  finish_request(is_leader_ ? renewal_interval : 0us);
+  finish_request(phase_ != Phase::standby ? renewal_interval : 0us);
 }
 
 void LeaderElection::step_down(std::string_view reason) {
   spdlog::warn("no longer the active coordinator: {}", reason);
-  is_leader_ = is_commit_requested_ = false;
+  phase_ = Phase::standby;
+  is_commit_requested_ = false;
+  loaded_contents_.reset();
+  ++tenure_count_;
   handlers_.on_leadership_lost();
 }
 
 void LeaderElection::complete_resignation() {
-  if (!is_leader_) return on_resigned_();
+  if (phase_ == Phase::standby) return on_resigned_();
   step_down("draining");
   store_.commit({record_.revision, "", {}}, guard_handler([this](const auto&) { on_resigned_(); }));
 }

@@ -37,6 +37,9 @@ class LeaderElection {
   bool is_store_reachable() const;
 
  private:
+  /// While loading, this coordinator holds and renews the record, but has not read the entries yet.
+  enum class Phase : uint8_t { standby, loading, leading };
+
   /// Wraps a store handler so that it does nothing once this object is destroyed.
   template <class Handler>
   auto guard_handler(Handler handler);
@@ -45,6 +48,8 @@ class LeaderElection {
   void handle_observation(const std::optional<LeaderRecord>& record);
   void acquire_leadership();
   void load_contents();
+  void request_renewal();
+  void start_leading();
   void send_transaction();
   void handle_commit(const std::optional<LeaderRecord>& record);
   void step_down(std::string_view reason);
@@ -58,7 +63,10 @@ class LeaderElection {
   std::unique_ptr<Timer> timer_;
   Lifetime lifetime_;
 
-  bool is_leader_ = false;
+  Phase phase_ = Phase::standby;
+  /// Counts the times that this coordinator has lost the record, which makes a running load obsolete.
+  uint64_t tenure_count_ = 0;
+  std::optional<StoreContents> loaded_contents_;
   bool is_request_in_flight_ = false;
   bool is_commit_requested_ = false;
   bool is_resigning_ = false;
