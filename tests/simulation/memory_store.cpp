@@ -9,13 +9,16 @@ MemoryStore::MemoryStore(Runtime& runtime, MemoryStoreState& state, Duration lat
       timer_(runtime.create_timer([this] { run_next_step(); })) {}
 
 template <class Result, class Operation>
-void MemoryStore::submit(Operation operation, std::function<void(std::optional<Result>)> on_done) {
-  schedule_step([this, operation = std::move(operation), on_done = std::move(on_done)] {
-    std::optional<Result> result;
-    if (is_reachable_ && state_.is_available) result = operation();
-    schedule_step(
-        [this, result = std::move(result), on_done] { on_done(is_reachable_ ? result : std::nullopt); });
-  });
+void MemoryStore::submit(Operation operation, std::function<void(std::optional<Result>)> on_done,
+                         Duration reply_delay) {
+  schedule_step(latency_,
+                [this, operation = std::move(operation), on_done = std::move(on_done), reply_delay] {
+                  std::optional<Result> result;
+                  if (is_reachable_ && state_.is_available) result = operation();
+                  schedule_step(latency_ + reply_delay, [this, result = std::move(result), on_done] {
+                    on_done(is_reachable_ ? result : std::nullopt);
+                  });
+                });
 }
 
 void MemoryStore::read_leader(LeaderHandler on_done) {
@@ -29,12 +32,15 @@ void MemoryStore::read_contents(ContentsHandler on_done) {
         for (const auto& [key, value] : state_.entries) contents.entries.push_back({key, value});
         return contents;
       },
-      std::move(on_done));
+      std::move(on_done), state_.load_time);
 }
 
 void MemoryStore::commit(StoreTransaction transaction, LeaderHandler on_done) {
   submit(
-      [this, transaction = std::move(transaction)] {
+      [this, transaction = std::move(transaction)]() -> std::optional<LeaderRecord> {
+        size_t size = 0;
+        for (const StoreWrite& write : transaction.writes) size += write.value.size();
+        if (size > state_.max_transaction_size) return std::nullopt;
         if (state_.leader.revision != transaction.expected_revision) return state_.leader;
         for (const StoreWrite& write : transaction.writes) {
           if (write.value.empty()) {
@@ -49,16 +55,15 @@ void MemoryStore::commit(StoreTransaction transaction, LeaderHandler on_done) {
       std::move(on_done));
 }
 
-void MemoryStore::schedule_step(std::function<void()> step) {
-  steps_.emplace_back(runtime_.now() + latency_, std::move(step));
-  timer_->start_at(steps_.front().first);
+void MemoryStore::schedule_step(Duration delay, std::function<void()> step) {
+  steps_.emplace(runtime_.now() + delay, std::move(step));
+  timer_->start_at(steps_.begin()->first);
 }
 
 void MemoryStore::run_next_step() {
-  const std::function<void()> step = std::move(steps_.front().second);
-  steps_.pop_front();
-  if (!steps_.empty()) timer_->start_at(steps_.front().first);
-  step();
+  const auto step = steps_.extract(steps_.begin());
+  if (!steps_.empty()) timer_->start_at(steps_.begin()->first);
+  step.mapped()();
 }
 
 }  // namespace tracksplit

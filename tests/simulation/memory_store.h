@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "adapters/etcd/metadata_store.h"
@@ -14,6 +13,10 @@ struct MemoryStoreState {
   std::map<std::string, std::string> entries;
   /// While false, every request fails without effect.
   bool is_available = true;
+  /// Added to the latency of read_contents.
+  Duration load_time{};
+  /// Like etcd, the store refuses a transaction whose values take more bytes.
+  size_t max_transaction_size = size_t{3} << 19;
 };
 
 /// One coordinator's access to `state`, for tests and the simulator. A request takes effect after `latency`,
@@ -31,15 +34,16 @@ class MemoryStore final : public MetadataStore {
 
  private:
   template <class Result, class Operation>
-  void submit(Operation operation, std::function<void(std::optional<Result>)> on_done);
-  void schedule_step(std::function<void()> step);
+  void submit(Operation operation, std::function<void(std::optional<Result>)> on_done,
+              Duration reply_delay = {});
+  void schedule_step(Duration delay, std::function<void()> step);
   void run_next_step();
 
   Runtime& runtime_;
   MemoryStoreState& state_;
   Duration latency_;
   bool is_reachable_ = true;
-  std::deque<std::pair<Instant, std::function<void()>>> steps_;
+  std::multimap<Instant, std::function<void()>> steps_;
   std::unique_ptr<Timer> timer_;
 };
 

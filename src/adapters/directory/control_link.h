@@ -7,6 +7,9 @@ namespace tracksplit {
 /// A standby replaces a coordinator that has been silent for this long, so its nodes leave it then too.
 inline constexpr Duration coordinator_takeover_timeout = 4 * control_timing.heartbeat_interval;
 
+/// A node that has begun to send its view to a coordinator gets this long to complete it.
+inline constexpr Duration view_transfer_timeout = 10s;
+
 inline bool is_processor(Role role) { return role == Role::video_processor || role == Role::audio_processor; }
 
 /// Returns a random value whose zero, which means "none", is excluded.

@@ -40,6 +40,8 @@ class Directory {
     std::function<void()> on_block_change;
     /// Polled every activity_report_interval while a coordinator is reachable.
     std::function<ReportActivity()> measure_activity;
+    /// Mergers: returns the highest id among their replicas. Polled at each registration.
+    std::function<ChannelId()> get_highest_channel_id;
   };
   /// Receives the live incarnation, whose entry is in the view by then, or the refusal.
   using OpenHandler = std::function<void(std::variant<ChannelId, Error>)>;
@@ -108,7 +110,8 @@ class Directory {
   bool is_self_avoided() const { return is_node_avoided(get_self_id()); }
   bool is_node_lost(NodeId id) const {
     const NodeEntry* node = find_node(id);
-    return node != nullptr && node->state == NodeState::lost;
+    return node != nullptr ? node->state == NodeState::lost
+                           : get_blocks().contains(make_lost_merger_block(id));
   }
   const ChannelEntry* find_channel(ChannelId id) const {
     const auto found = get_channels().find(id);

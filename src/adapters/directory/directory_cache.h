@@ -4,9 +4,9 @@
 
 namespace tracksplit {
 
-/// What a node needs after a restart to obtain the directory without a coordinator. It holds no channel, so a
-/// restarted merger never acts on an outdated placement.
+/// What a node needs after a restart to obtain the directory without a coordinator.
 struct DirectoryCache {
+  static constexpr size_t base_field_count = 2;
   struct Merger {
     NodeId id = NodeId::none;
     std::string peer_address;
@@ -16,6 +16,9 @@ struct DirectoryCache {
 
   ViewVersion version;
   std::vector<Merger> mergers;
+  /// Mergers: an encoded snapshot with the configurations of their replicas, or empty. It repairs a metadata
+  /// store that was rolled back. It never becomes the view, so no merger acts on an outdated placement.
+  Bytes stored_view;
 };
 
 Bytes encode_directory_cache(const DirectoryCache& cache);

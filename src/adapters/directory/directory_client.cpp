@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "adapters/directory/cache_updater.h"
+#include "adapters/directory/config_copies.h"
+#include "adapters/directory/config_sources.h"
 #include "adapters/directory/control_link.h"
-#include "adapters/directory/directory_cache.h"
 #include "adapters/directory/directory_view.h"
 
 namespace tracksplit {
@@ -20,6 +22,14 @@ constexpr Duration open_timeout = control_timing.close_timeout;
 constexpr Duration first_fetch_interval = retry_delay;
 constexpr Duration refresh_interval = 10 * first_fetch_interval;
 
+void send_snapshot(Link& link, DirectoryUpdate snapshot, const FetchView& request) {
+  for (ChannelEntry& channel : snapshot.channels) {
+    if (request.accepts_config_notices && channel.config)
+      link.send(ChannelConfigNotice{channel.id, *std::exchange(channel.config, std::nullopt)});
+  }
+  link.send(snapshot);
+}
+
 }  // namespace
 
 class DirectoryClient::Impl {
@@ -27,7 +37,7 @@ class DirectoryClient::Impl {
   Impl(Runtime& runtime, DirectoryClientOptions options)
       : runtime_(runtime),
         options_(std::move(options)),
-        cache_(decode_directory_cache(options_.cache)),
+        cache_(runtime, view_, options_),
         links_(
             runtime, Hello{NodeId{generate_nonzero_random(runtime)}, Role::coordinator},
             {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
@@ -114,7 +124,7 @@ class DirectoryClient::Impl {
     const ViewVersion version = view_.get_version();
     if (version.cluster_id == request.min_version.cluster_id &&
         version.number >= request.min_version.number && view_.is_initialized()) {
-      link.send(view_.make_snapshot());
+      send_snapshot(link, view_.make_snapshot(), request);
     }
   }
 
@@ -136,7 +146,7 @@ class DirectoryClient::Impl {
   }
 
   ViewVersion get_known_version() const {
-    return view_.is_initialized() ? view_.get_version() : cache_.version;
+    return view_.is_initialized() ? view_.get_version() : cache_.get_version();
   }
 
   void dial_coordinator() {
@@ -158,28 +168,41 @@ class DirectoryClient::Impl {
   }
 
   void send_registration() {
-    send(RegisterNode{self_, get_known_version(), view_.is_initialized(), has_configs_, start_time_});
+    send(RegisterNode{
+        self_, get_known_version(), view_.is_initialized(), has_configs_, start_time_,
+        cache_.get_loaded_view().version.number,
+        handlers_.get_highest_channel_id ? handlers_.get_highest_channel_id() : ChannelId::none});
   }
 
   /// Asks the next merger, and abandons the previous request.
   void fetch_view() {
     close_link(merger_link_);
-    fetch_timer_->start_at(runtime_.now() +
-                           (view_.is_initialized() ? refresh_interval : first_fetch_interval));
-    if (is_registered_ || cache_.mergers.empty()) return;
-    const auto get_next_merger = [this] {
-      return &cache_.mergers[next_merger_index_++ % cache_.mergers.size()];
-    };
+    fetched_configs_ = {};
+    const NodeEntry* source = config_sources_.take_next_source(view_);
+    fetch_timer_->start_at(runtime_.now() + (view_.is_initialized() && source == nullptr
+                                                 ? refresh_interval
+                                                 : first_fetch_interval));
+    if (source != nullptr) return dial_merger(source->id, source->peer_address);
+    const auto& mergers = cache_.get_mergers();
+    if (is_registered_ || mergers.empty()) return;
+    const auto get_next_merger = [&] { return &mergers[next_merger_index_++ % mergers.size()]; };
     const DirectoryCache::Merger* merger = get_next_merger();
     if (merger->id == self_.id) merger = get_next_merger();
-    if (merger->id != self_.id) merger_link_ = links_.dial_peer(merger->id, merger->peer_address).get_id();
+    if (merger->id != self_.id) dial_merger(merger->id, merger->peer_address);
+  }
+
+  void dial_merger(NodeId merger, const std::string& address) {
+    fetched_merger_ = merger;
+    merger_link_ = links_.dial_peer(merger, address).get_id();
   }
 
   void handle_link_up(Link& link) {
     if (link.get_id() == merger_link_) {
       ViewVersion min_version = get_known_version();
-      if (view_.is_initialized()) ++min_version.number;
-      link.send(FetchView{min_version});
+      // An older view can still hold the newest copy of a configuration.
+      if (view_.is_initialized())
+        min_version.number = config_sources_.is_needed(fetched_merger_) ? 0 : min_version.number + 1;
+      link.send(FetchView{.min_version = min_version, .accepts_config_notices = true});
     } else if (link.get_id() == coordinator_link_) {
       connect_timeout_ = min_connect_timeout;
       dial_timer_->start_at(runtime_.now() + registration_timeout);
@@ -198,20 +221,41 @@ class DirectoryClient::Impl {
       dispatch_frame<RedirectNode, ChannelConfigNotice, DirectoryUpdate, OpenChannelReply, FetchView,
                      DrainNode, MovePublisher>(
           frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
+    } else if (frame.type == ChannelConfigNotice::type) {
+      auto notice = decode<ChannelConfigNotice>(frame.body);
+      fetched_configs_.add_copy(notice.channel, std::move(notice.config));
+      fetch_timer_->start_at(runtime_.now() + refresh_interval);
     } else if (frame.type == DirectoryUpdate::type) {
       auto update = decode<DirectoryUpdate>(frame.body);
       close_link(merger_link_);
-      // This view may be stale, and a channel that it lists as starting may be live by now. A merger would
-      // then create a second, empty log for it. Removing the configuration prevents that.
-      for (ChannelEntry& channel : update.channels) {
-        if (channel.state == ChannelState::starting) channel.config.reset();
-      }
-      // While registered, the view must stay at the version to which the coordinator's next delta applies.
-      if (!is_registered_ && update.is_snapshot && is_acceptable(update.version)) {
-        has_configs_ = false;
-        apply_update(std::move(update));
-      }
+      handle_fetched_view(std::move(update));
     }
+  }
+
+  void handle_fetched_view(DirectoryUpdate update) {
+    // While registered, the view must stay at the version to which the coordinator's next delta applies.
+    if (is_registered_ || !update.is_snapshot || update.version.cluster_id != get_known_version().cluster_id)
+      return;
+    ConfigCopies configs = std::exchange(fetched_configs_, {});
+    configs.take_copies(update);
+    if (!is_acceptable(update.version)) {
+      if (!view_.is_initialized()) return;
+      update = view_.make_snapshot();
+    }
+    for (const ChannelEntry& channel : cache_.get_loaded_view().channels) {
+      if (channel.config) configs.add_copy(channel.id, *channel.config);
+    }
+    for (ChannelEntry& channel : update.channels) {
+      const ChannelEntry* known = view_.find_channel(channel.id);
+      if (known != nullptr && known->name == channel.name) channel.config = known->config;
+      // This view may be stale, and a channel that it lists as starting may be live by now. A merger would
+      // then create a second, empty log for it. Withholding the configuration prevents that.
+      if (channel.state != ChannelState::starting) configs.update_entry(channel);
+    }
+    if (update.version != view_.get_version()) config_sources_ = {};
+    has_configs_ = false;
+    apply_update(std::move(update));
+    if (config_sources_.record_answer(fetched_merger_, view_, self_)) fetch_timer_->start_at(runtime_.now());
   }
 
   void handle_message(RedirectNode redirect) {
@@ -219,9 +263,23 @@ class DirectoryClient::Impl {
       spdlog::error("the coordinator rejects this node: {}", redirect.rejection);
       last_rejection_ = redirect.rejection;
     }
+    if (redirect.superseded_cluster_id != 0 &&
+        redirect.superseded_cluster_id == get_known_version().cluster_id)
+      leave_cluster();
     leader_address_ = std::move(redirect.leader_address);
     redial_after(leader_address_.empty() ? retry_delay : redirect_delay);
     if (redirect.is_lost && options_.on_lost) options_.on_lost();
+  }
+
+  /// The entries stay until the first snapshot of the next cluster replaces them.
+  void leave_cluster() {
+    spdlog::warn("leaving cluster_id={:x}, because the coordinators have restored the previous cluster",
+                 get_known_version().cluster_id);
+    close_link(merger_link_);
+    view_.apply_update({});
+    cache_.forget_cluster();
+    config_sources_ = {};
+    has_configs_ = false;
   }
 
   void handle_message(ChannelConfigNotice notice) {
@@ -236,7 +294,13 @@ class DirectoryClient::Impl {
     if (handlers_.on_publisher_move) handlers_.on_publisher_move(move.channel, move.address);
   }
 
-  void handle_message(const FetchView& request) { send_view(*links_.find(coordinator_link_), request); }
+  void handle_message(const FetchView& request) {
+    Link& link = *links_.find(coordinator_link_);
+    const DirectoryUpdate& loaded_view = cache_.get_loaded_view();
+    dial_timer_->start_at(runtime_.now() + view_transfer_timeout);
+    loaded_view.version.number > view_.get_version().number ? send_snapshot(link, loaded_view, request)
+                                                            : send_view(link, request);
+  }
 
   void handle_message(DirectoryUpdate update) {
     if (!is_acceptable(update.version)) {
@@ -264,6 +328,8 @@ class DirectoryClient::Impl {
     last_rejection_.clear();
     dial_timer_->cancel();
     close_link(merger_link_);
+    config_sources_ = {};
+    cache_.discard_loaded_view();
     for (const auto& [channel, report] : reports_) send(ReportChannel{report});
     for (const auto& [serial, open] : opens_) send(open.message);
   }
@@ -279,7 +345,9 @@ class DirectoryClient::Impl {
         update.is_snapshot || !update.blocks.empty() || !update.removed_blocks.empty();
     const ViewChanges changes = view_.apply_update(std::move(update));
     // The cluster id is durable before any handler stores data of that cluster.
-    if (!changes.nodes.empty() || cache_.version.cluster_id == 0) update_cache();
+    const bool stores_view = self_.role == Role::merger;
+    if (!changes.nodes.empty() || cache_.get_version().cluster_id == 0) cache_.update_mergers(stores_view);
+    if (stores_view) cache_.schedule_view(has_block_change);
     if (has_block_change && handlers_.on_block_change) handlers_.on_block_change();
     for (const NodeId node : changes.nodes) {
       if (handlers_.on_node_change) handlers_.on_node_change(node);
@@ -288,22 +356,9 @@ class DirectoryClient::Impl {
       if (handlers_.on_channel_change) handlers_.on_channel_change(channel);
     }
     const NodeEntry* self = view_.find_node(self_.id);
-    if (self != nullptr && self->state == NodeState::lost && options_.on_lost) options_.on_lost();
-  }
-
-  void update_cache() {
-    DirectoryCache cache{.version = view_.get_version()};
-    for (const auto& [id, node] : view_.get_nodes()) {
-      if (node.role == Role::merger) cache.mergers.push_back({id, node.peer_address});
-    }
-    // Storing the cache costs two disk syncs, so it is skipped if the only change is a removed merger.
-    const auto is_cached = [this](const DirectoryCache::Merger& merger) {
-      return std::find(cache_.mergers.begin(), cache_.mergers.end(), merger) != cache_.mergers.end();
-    };
-    const bool must_store =
-        cache_.version.cluster_id == 0 || !std::all_of(cache.mergers.begin(), cache.mergers.end(), is_cached);
-    cache_ = std::move(cache);
-    if (must_store && options_.store_cache) options_.store_cache(encode_directory_cache(cache_));
+    const bool is_lost = self != nullptr ? self->state == NodeState::lost
+                                         : view_.get_blocks().contains(make_lost_merger_block(self_.id));
+    if (is_lost && options_.on_lost) options_.on_lost();
   }
 
   void expire_opens() {
@@ -320,14 +375,18 @@ class DirectoryClient::Impl {
 
   Runtime& runtime_;
   DirectoryClientOptions options_;
-  DirectoryCache cache_;
   DirectoryView view_;
+  CacheUpdater cache_;
   NodeEntry self_;
   Handlers handlers_;
 
   LinkPool links_;
   LinkId coordinator_link_ = LinkId::none;
   LinkId merger_link_ = LinkId::none;
+  /// The peer of `merger_link_`, and the configurations that it has sent.
+  NodeId fetched_merger_ = NodeId::none;
+  ConfigCopies fetched_configs_;
+  ConfigSources config_sources_;
   /// The coordinator link has delivered the directory.
   bool is_registered_ = false;
   bool has_configs_ = false;

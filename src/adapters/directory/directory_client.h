@@ -15,7 +15,7 @@ struct DirectoryClientOptions {
   /// The last value that an earlier process on this data directory passed to `store_cache`, or empty.
   Bytes cache;
   /// Must replace the stored cache atomically and durably before it returns. It is called when the node first
-  /// joins a cluster, and afterwards only when the set of mergers or their addresses change.
+  /// joins a cluster, when the set of mergers or their addresses change, and when a merger stores its view.
   std::function<void(const Bytes&)> store_cache;
   /// An operator has asked this node to drain.
   std::function<void()> on_drain_request;
@@ -25,7 +25,7 @@ struct DirectoryClientOptions {
 
 /// Follows the directory of the active coordinator: one snapshot, then deltas. While no coordinator is
 /// reachable it fetches newer views from mergers. It binds to the first cluster that it joins and ignores the
-/// directory of any other.
+/// directory of any other, unless a coordinator reports that cluster as superseded.
 ///
 /// A processor's view holds only its own entry and the lost mergers. Links to mergers identify themselves
 /// with a random id and Role::coordinator, so that they are never mistaken for the node's data links.

@@ -76,13 +76,15 @@ bool DirectoryView::put_node(NodeEntry node) {
 }
 
 bool DirectoryView::put_channel(ChannelEntry channel) {
+  // Coordinators whose disks were rolled back can have reused the id.
+  if (const ChannelEntry* known = find_channel(channel.id); known != nullptr && known->name != channel.name)
+    erase_channel(channel.id);
   const auto [position, is_new] = channels_.try_emplace(channel.id);
   ChannelEntry& stored = position->second;
   if (is_new) {
     incarnations_[channel.name].insert(channel.id);
   } else {
-    // The name never changes, and an update omits a configuration that is unchanged.
-    channel.name = stored.name;
+    // An update omits a configuration that is unchanged.
     if (!channel.config) channel.config = stored.config;
     if (stored == channel) return false;
   }

@@ -7,8 +7,8 @@
 #include "adapters/directory/directory_client.h"
 #include "app/admin/metrics_server.h"
 #include "app/cli/address_flags.h"
-#include "app/cli/background_file_writer.h"
 #include "app/cli/data_directory.h"
+#include "app/cli/directory_cache_files.h"
 #include "app/cli/join_diagnosis.h"
 #include "app/cli/node_security.h"
 #include "base/core/logging.h"
@@ -18,8 +18,6 @@
 
 namespace tracksplit {
 namespace {
-
-constexpr const char* directory_cache_file_name = "directory_cache";
 
 /// Without an advertised host, other machines would dial the wildcard address and reach themselves.
 void require_advertised_host(const NodeOptions& node) {
@@ -105,27 +103,20 @@ class NodeRunner::Impl {
         config(flags.config_path.empty() ? read_config(ConfigTable::parse_text("", ""))
                                          : read_config(ConfigTable::parse_file(flags.config_path))),
         data_directory(flags.data_directory, flags.node.name, role),
-        loop(make_loop_options(flags, config, role)),
-        must_sync_cache(role == Role::merger && !data_directory.read_file(directory_cache_file_name)) {
+        // A new merger stores its cluster id before any entry of that cluster. It serves nothing yet.
+        cache_files(data_directory, /*must_sync_first_cache=*/role == Role::merger),
+        loop(make_loop_options(flags, config, role)) {
     flags.node.check_token = make_token_check(flags, config, role);
     certificate_expiry = find_certificate_expiry(flags, config, role);
     tls_files = find_node_tls_files(flags, role);
     hide_secrets(flags, config, role);
   }
 
-  void store_cache(const Bytes& cache) {
-    if (std::exchange(must_sync_cache, false))
-      return data_directory.replace_file(directory_cache_file_name, cache);
-    cache_writer.set_content(std::string(cache.as_text()));
-  }
-
   NodeFlags flags;
   const Config config;
   DataDirectory data_directory;
-  BackgroundFileWriter cache_writer{data_directory, directory_cache_file_name};
+  DirectoryCacheFiles cache_files;
   EventLoop loop;
-  /// A new merger stores its cluster id before any entry of that cluster. It serves nothing yet.
-  bool must_sync_cache;
   std::optional<DirectoryClient> directory;
   std::optional<TlsFiles> tls_files;
   /// Set while the role runs.
@@ -159,13 +150,12 @@ std::optional<TlsFiles> NodeRunner::get_tls_files() const { return impl_->tls_fi
 
 Directory& NodeRunner::get_directory() {
   if (impl_->directory) return *impl_->directory;
-  const DataDirectory& files = impl_->data_directory;
   return impl_->directory.emplace(
       impl_->loop, DirectoryClientOptions{
                        .self_id = get_node_id(),
                        .coordinator_addresses = impl_->flags.coordinators,
-                       .cache = Bytes::copy_from(files.read_file(directory_cache_file_name).value_or("")),
-                       .store_cache = [this](const Bytes& cache) { impl_->store_cache(cache); },
+                       .cache = impl_->cache_files.load_cache(),
+                       .store_cache = [this](const Bytes& cache) { impl_->cache_files.store_cache(cache); },
                        .on_drain_request = [this] { impl_->start_drain(); },
                        .on_lost =
                            [this] {

@@ -207,6 +207,8 @@ struct ChannelConfig {
   ChannelSettings operator_settings;
   /// The bit rates that `channel create` gave explicitly, which limit publishers; otherwise zero.
   PerSource<uint32_t> operator_max_kbps;
+  /// Increases with each change of this configuration, so that its copies can be ordered.
+  uint32_t revision = 0;
 
   bool operator==(const ChannelConfig&) const = default;
 };

@@ -17,8 +17,15 @@ struct ParameterResult {
   bool operator==(const ParameterResult&) const = default;
 };
 
-/// Copies the changed parameters and the pending change of `other`. References into `config` stay valid.
+/// Increases when a change starts, and again when it is confirmed or withdrawn.
+inline uint64_t get_parameters_revision(const ChannelConfig& config) {
+  return uint64_t{2} * config.parameter_change.version + (config.parameter_change.is_pending() ? 0 : 1);
+}
+
+/// Copies the changed parameters and the pending change of `other`, unless `other` is an older copy.
+/// References into `config` stay valid.
 inline void adopt_parameters(ChannelConfig& config, const ChannelConfig& other) {
+  if (get_parameters_revision(other) < get_parameters_revision(config)) return;
   config.parameter_change = other.parameter_change;
   for (const TrackConfig& changed : other.tracks) {
     if (changed.stage.parameters_version == 0) continue;

@@ -11,6 +11,8 @@ const ParameterChange* Track::find_parameter_change() const {
 }
 
 bool Track::has_outdated_parameters(const Lease& lease) const {
+  // A merger that has restarted may not have learned of the latest change yet.
+  if (lease.get_parameters_version() > context_.state.get_config().parameter_change.version) return false;
   const ParameterChange* change = find_parameter_change();
   return lease.is_accepted() && lease.get_parameters_version() !=
                                     (change != nullptr ? change->version : config_.stage.parameters_version);

@@ -19,6 +19,7 @@ struct ViewVersion {
 /// The first message to a coordinator. It is repeated when the node starts to drain.
 struct RegisterNode {
   static constexpr MessageType type = 200;
+  static constexpr size_t base_field_count = 5;
   NodeEntry node;
   /// The latest version that the node has seen, in this or an earlier process.
   ViewVersion version;
@@ -28,17 +29,24 @@ struct RegisterNode {
   bool has_configs = false;
   /// On the node's own clock. It distinguishes a restart from a reconnect.
   Duration start_time{};
+  /// Mergers: the version number of the directory that an earlier process has stored, or zero.
+  uint64_t stored_view_number = 0;
+  /// Mergers: the highest id among their replicas.
+  ChannelId highest_channel_id = ChannelId::none;
 };
 
 /// The coordinator does not serve this node. The node continues at `leader_address`, or at the next
 /// coordinator if that is empty.
 struct RedirectNode {
   static constexpr MessageType type = 201;
+  static constexpr size_t base_field_count = 3;
   std::string leader_address;
   /// Set if the active coordinator rejects the registration.
   std::string rejection;
   /// The node was declared lost, and must stop.
   bool is_lost = false;
+  /// A node of this cluster, which never had a channel, must forget it and register as a new node.
+  uint64_t superseded_cluster_id = 0;
 };
 
 struct DirectoryUpdate {
@@ -73,7 +81,10 @@ struct ChannelConfigNotice {
 /// is older than `min_version`, or of another cluster, does not answer.
 struct FetchView {
   static constexpr MessageType type = 204;
+  static constexpr size_t base_field_count = 1;
   ViewVersion min_version;
+  /// Each configuration may precede the snapshot as a ChannelConfigNotice. Together they can exceed a frame.
+  bool accepts_config_notices = false;
 };
 
 struct OpenChannel {

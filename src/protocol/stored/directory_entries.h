@@ -187,7 +187,14 @@ struct OrphanReport {
   auto operator<=>(const OrphanReport&) const = default;
 };
 
-enum class BlockKind : uint8_t { channel, credential };
+enum class BlockKind : uint8_t {
+  channel,
+  credential,
+  /// The id of a merger that was declared lost. It outlasts the merger's entry.
+  lost_merger,
+  /// The id of a cluster that coordinators without disks had formed before they restored this one.
+  superseded_cluster,
+};
 
 /// A channel that an operator has stopped, or the id of a token or key that an operator has revoked.
 struct AccessBlock {
@@ -200,6 +207,10 @@ struct AccessBlock {
     return kind != other.kind ? kind < other.kind : name < other.name;
   }
 };
+
+inline AccessBlock make_lost_merger_block(NodeId merger) {
+  return {BlockKind::lost_merger, std::to_string(to_integer(merger))};
+}
 
 inline constexpr const char* stopped_channel_message = "an operator has stopped this channel";
 

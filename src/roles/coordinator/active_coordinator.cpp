@@ -16,7 +16,6 @@
 namespace tracksplit {
 namespace {
 
-/// Keeps a transaction at about a megabyte.
 constexpr size_t max_batch_entry_count = 512;
 static_assert(max_batch_entry_count + ClusterMonitor::max_write_count < max_transaction_write_count);
 /// One commit advances the time by at most this much. A longer stall of the event loop is an outage.
@@ -32,6 +31,19 @@ AdminReply make_creation_reply(ClusterState& state, const AdminRequest& request,
   if (error->code == ErrorCode::invalid_request) return {AdminOutcome::invalid_request, error->message};
   const bool is_refusal = error->code == ErrorCode::capacity_exhausted;
   return {is_refusal ? AdminOutcome::capacity_exhausted : AdminOutcome::unavailable, error->message};
+}
+
+/// Applies the stops that the entries of a restored directory lack.
+void stop_blocked_channels(ClusterState& state) {
+  for (const AccessBlock& block : state.get_view().get_blocks()) {
+    if (block.kind != BlockKind::channel) continue;
+    const ChannelEntry* channel = state.get_view().find_channel_by_name(block.name);
+    if (channel != nullptr && !channel->is_stopped) stop_channel(state, block.name);
+  }
+}
+
+AdminReply make_drain_reply(const std::string& name) {
+  return {AdminOutcome::ok, fmt::format("node {:?} is draining, and exits when its work has moved", name)};
 }
 
 AdminReply set_priority(ClusterState& state, const std::string& name, int16_t priority) {
@@ -62,6 +74,7 @@ ActiveCoordinator::ActiveCoordinator(Runtime& runtime, LinkPool& links, const Cl
       publisher_(links, stored_snapshot),
       is_serving_(stored_snapshot.version.cluster_id != 0),
       base_version_(stored_snapshot.version),
+      has_unverified_commits_(!is_verified_version(stored_snapshot.version.number)),
       last_commit_time_(runtime.now()),
       last_commit_observed_time_(runtime.get_observed_time()) {
   if (!is_serving_) base_version_.cluster_id = generate_nonzero_random(runtime);
@@ -78,8 +91,9 @@ void ActiveCoordinator::handle_registration(Link& link, const RegisterNode& regi
   if (!check_version(link, registration)) return;
   if (!is_serving_ || recovery_) return reject_link(link, "");
 
-  if (const NodeEntry* known = get_committed_view().find_node(registration.node.id);
-      known != nullptr && known->state == NodeState::lost) {
+  const NodeEntry* known = get_committed_view().find_node(registration.node.id);
+  if ((known != nullptr && known->state == NodeState::lost) ||
+      get_committed_view().get_blocks().contains(make_lost_merger_block(registration.node.id))) {
     ++counters_.rejected_registration_count;
     link.send(RedirectNode{.rejection = "it was declared lost", .is_lost = true});
     return disconnect_link(link.get_id());
@@ -90,6 +104,9 @@ void ActiveCoordinator::handle_registration(Link& link, const RegisterNode& regi
   if (!is_subscribed && old_link != node_links_.end()) disconnect_link(old_link->second);
   if (auto rejection = registry_.register_node(registration.node, registration.start_time))
     return reject_link(link, std::move(*rejection));
+  if (registration.node.role == Role::merger) state_.reserve_channel_id(registration.highest_channel_id);
+  if (registration.node.state == NodeState::draining)
+    answer_drain_requests(registration.node.id, make_drain_reply(registration.node.name));
   if (is_subscribed) return;
   node_links_[registration.node.id] = link.get_id();
   publisher_.add_subscriber(link, registration);
@@ -99,12 +116,23 @@ bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registrati
   const ViewVersion seen = registration.version;
   const ViewVersion committed = get_committed_view().get_version();
   const bool is_same_cluster = seen.cluster_id == committed.cluster_id;
-  if (seen.cluster_id == 0 || (is_same_cluster && seen.number <= committed.number)) return true;
+  // Once most mergers have accepted the store, no single node replaces it.
+  const bool is_store_verified = !recovery_ && registry_.has_merger_majority();
+  const bool has_newer_stored_view =
+      is_same_cluster && registration.stored_view_number > committed.number && !is_store_verified;
+  if (seen.cluster_id == 0 || (is_same_cluster && seen.number <= committed.number && !has_newer_stored_view))
+    return true;
+  if (get_committed_view().get_blocks().contains(make_superseded_cluster_block(seen.cluster_id))) {
+    link.send(RedirectNode{.superseded_cluster_id = seen.cluster_id});
+    disconnect_link(link.get_id());
+    return false;
+  }
 
-  const bool is_store_unused = state_.get_view().get_nodes().empty() && !state_.has_changes() &&
-                               get_committed_view().get_next_channel_id() == ChannelId{1};
-  const bool can_contribute = registration.has_view && !is_processor(registration.node.role);
-  if (!recovery_ && is_serving_ && can_contribute && (is_same_cluster || is_store_unused)) {
+  const bool can_contribute =
+      has_newer_stored_view || (registration.has_view && !is_processor(registration.node.role));
+  // A store without a channel may be a replacement that new nodes have reached before the old ones.
+  const bool may_replace_store = is_same_cluster ? !is_store_verified : !state_.has_had_channels();
+  if (!recovery_ && is_serving_ && can_contribute && may_replace_store) {
     // A coordinator that has lost the leadership also gets here. It cannot commit, so state_.now() does not
     // advance and the recovery never completes.
     recovery_.emplace(seen.cluster_id, state_.now());
@@ -113,10 +141,14 @@ bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registrati
     if (!can_contribute || recovery_->has_view_from(registration.node.id)) {
       reject_link(link, "");
     } else {
-      view_requests_[link.get_id()] = registration.node.id;
-      link.send(FetchView{seen});
+      view_requests_[link.get_id()] = registration.node;
+      link.send(FetchView{.min_version = seen, .accepts_config_notices = true});
     }
-  } else if (!is_serving_) {
+  } else if (!is_serving_ || recovery_) {
+    reject_link(link, "");
+  } else if (is_same_cluster && is_store_verified && seen.number <= max_reported_version) {
+    // The version rises until this node accepts the directory.
+    base_version_.number = std::max(base_version_.number, seen.number);
     reject_link(link, "");
   } else if (is_same_cluster) {
     reject_link(link,
@@ -131,6 +163,14 @@ bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registrati
   return false;
 }
 
+void ActiveCoordinator::handle_view_frame(Link& link, const Frame& frame) {
+  if (recovery_ && frame.type == ChannelConfigNotice::type)
+    return recovery_->add_config(decode<ChannelConfigNotice>(frame.body));
+  if (recovery_ && frame.type == DirectoryUpdate::type)
+    recovery_->add_view(view_requests_.at(link.get_id()), decode<DirectoryUpdate>(frame.body));
+  reject_link(link, "");
+}
+
 void ActiveCoordinator::reject_link(Link& link, std::string rejection) {
   if (!rejection.empty()) ++counters_.rejected_registration_count;
   link.send(RedirectNode{.rejection = std::move(rejection)});
@@ -143,12 +183,7 @@ void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
     return handle_admin_request(link_id, decode<AdminRequest>(frame.body));
   if (frame.type == EventQuery::type)
     return link.send(monitor_.get_log().list_events(decode<EventQuery>(frame.body)));
-  if (const auto request = view_requests_.extract(link_id)) {
-    if (recovery_ && frame.type == DirectoryUpdate::type) {
-      recovery_->add_view(request.mapped(), decode<DirectoryUpdate>(frame.body));
-    }
-    return reject_link(link, "");
-  }
+  if (view_requests_.contains(link_id)) return handle_view_frame(link, frame);
   const auto subscriber = publisher_.get_subscribers().find(link_id);
   if (subscriber == publisher_.get_subscribers().end()) return;
   const NodeId node = subscriber->second.node;
@@ -163,6 +198,8 @@ void ActiveCoordinator::handle_link_down(LinkId link, LinkLoss loss) {
   if (subscriber == publisher_.get_subscribers().end()) return;
   registry_.handle_disconnect(subscriber->second.node,
                               loss == LinkLoss::silent ? control_timing.silence_timeout : 0us);
+  answer_drain_requests(subscriber->second.node,
+                        {AdminOutcome::conflict, "the node was disconnected before it confirmed the drain"});
   node_links_.erase(subscriber->second.node);
   publisher_.remove_subscriber(link);
 }
@@ -256,7 +293,7 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
     admin_replies_.emplace_back(link, std::move(reply));
   };
   if (!is_serving_ || recovery_)
-    return send_reply({AdminOutcome::unavailable, "the directory is being restored"});
+    return links_.find(link)->send(AdminReply{AdminOutcome::unavailable, "the directory is being restored"});
   switch (request.action) {
     case AdminAction::create_channel:
       return create_channel(request, send_reply);
@@ -278,7 +315,8 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
       return send_reply(check_credential(state_, {.token_id = request.name, .key_id = request.key_id}));
     case AdminAction::drain_node:
     case AdminAction::remove_node:
-      return send_reply(change_node(request));
+      if (auto reply = change_node(link, request)) send_reply(std::move(*reply));
+      return;
   }
   send_reply({AdminOutcome::invalid_request, fmt::format("unknown action={}", to_integer(request.action))});
 }
@@ -299,40 +337,54 @@ void ActiveCoordinator::create_channel(AdminRequest request,
                            });
 }
 
-AdminReply ActiveCoordinator::change_node(const AdminRequest& request) {
+std::optional<AdminReply> ActiveCoordinator::change_node(LinkId admin_link, const AdminRequest& request) {
   const std::string& name = request.name;
   const NodeEntry* node = registry_.find_node_by_name(name);
-  if (node == nullptr) return {AdminOutcome::not_found, fmt::format("no node is named {:?}", name)};
+  if (node == nullptr) return AdminReply{AdminOutcome::not_found, fmt::format("no node is named {:?}", name)};
   if (request.action == AdminAction::drain_node) {
     const auto node_link = node_links_.find(node->id);
     Link* link = node_link == node_links_.end() ? nullptr : links_.find(node_link->second);
-    if (link == nullptr) return {AdminOutcome::conflict, fmt::format("node {:?} is not connected", name)};
+    if (link == nullptr)
+      return AdminReply{AdminOutcome::conflict, fmt::format("node {:?} is not connected", name)};
+    const bool is_announced = node->state == NodeState::draining && !drain_requests_.contains(node->id);
     if (auto refusal = registry_.start_drain(node->id, request.is_forced))
-      return {AdminOutcome::conflict, std::move(*refusal)};
+      return AdminReply{AdminOutcome::conflict, std::move(*refusal)};
     link->send(DrainNode{});
-    return {AdminOutcome::ok, fmt::format("node {:?} is draining, and exits when its work has moved", name)};
+    if (is_announced) return make_drain_reply(name);
+    drain_requests_.emplace(node->id, admin_link);
+    return std::nullopt;
   }
   if (node->state != NodeState::down) {
-    return {AdminOutcome::conflict, fmt::format("node {:?} is not down; drain or stop it first", name)};
+    return AdminReply{AdminOutcome::conflict,
+                      fmt::format("node {:?} is not down; drain or stop it first", name)};
   }
   registry_.retire_node(node->id, "an operator requested it");
-  return {AdminOutcome::ok, fmt::format("node {:?} is removed", name)};
+  return AdminReply{AdminOutcome::ok, fmt::format("node {:?} is removed", name)};
+}
+
+void ActiveCoordinator::answer_drain_requests(NodeId node, const AdminReply& reply) {
+  while (const auto request = drain_requests_.extract(node))
+    admin_replies_.emplace_back(request.mapped(), reply);
 }
 
 std::vector<StoreWrite> ActiveCoordinator::take_writes() {
   TRACKSPLIT_CHECK(!update_in_flight_ && committing_admin_replies_.empty());
   if (!has_changes()) {
-    committing_admin_replies_ = std::exchange(admin_replies_, {});
+    // During a recovery, the changes that these replies confirm are not committed.
+    if (!recovery_) committing_admin_replies_ = std::exchange(admin_replies_, {});
     return monitor_.add_writes({});
   }
-  DirectoryUpdate& update = update_in_flight_.emplace(state_.take_changes(max_batch_entry_count));
+  DirectoryUpdate& update =
+      update_in_flight_.emplace(state_.take_changes(max_batch_entry_count, max_batch_size));
   is_complete_update_in_flight_ = !state_.has_changes();
   if (is_complete_update_in_flight_) committing_admin_replies_ = std::exchange(admin_replies_, {});
   // A restored directory is committed in batches, and only the last one gets a version above the nodes'
   // views. After a crash in between, the store is still older than those views, so the recovery runs again.
   const uint64_t min_number = is_complete_update_in_flight_ ? base_version_.number : 0;
+  const ViewVersion committed = get_committed_view().get_version();
+  const uint64_t number = committed.cluster_id == base_version_.cluster_id ? committed.number : 0;
   update.version = {base_version_.cluster_id,
-                    std::max(get_committed_view().get_version().number, min_number) + 1};
+                    compute_next_version(std::max(number, min_number), registry_.has_merger_majority())};
   return monitor_.add_writes(encode_store_writes(update));
 }
 
@@ -363,7 +415,7 @@ void ActiveCoordinator::advance_time() {
   stall > max_commit_gap ? registry_.start_grace_period()
                          : state_.advance_time(std::min(gap, max_commit_gap));
 
-  if (recovery_ && recovery_->is_complete(state_.now())) complete_recovery();
+  if (recovery_ && recovery_->is_complete(state_.now(), !view_requests_.empty())) complete_recovery();
   if (recovery_ || !is_serving_) return;
   std::vector<LinkId> dropped_links;
   for (const auto& [node, link_id] : node_links_) {
@@ -389,12 +441,18 @@ void ActiveCoordinator::free_disk_space() {
 
 void ActiveCoordinator::complete_recovery() {
   const std::optional<DirectoryUpdate> snapshot = recovery_->take_snapshot();
+  const bool has_merger_view = recovery_->has_merger_view();
   recovery_.reset();
   registry_.start_grace_period();
   if (!snapshot) return;
   disconnect_all();
   waiting_replies_.clear();
-  state_.restore_snapshot(*snapshot);
+  admin_replies_.clear();
+  const bool is_same_cluster = snapshot->version.cluster_id == base_version_.cluster_id;
+  // Nothing tells which blocks an earlier coordinator has added to the outdated store.
+  state_.restore_snapshot(*snapshot, !is_same_cluster || has_unverified_commits_ || !has_merger_view);
+  if (!is_same_cluster) state_.set_blocked(make_superseded_cluster_block(base_version_.cluster_id), true);
+  stop_blocked_channels(state_);
   lifecycle_.emplace(state_, counters_);
   base_version_ = snapshot->version;
   is_serving_ = false;

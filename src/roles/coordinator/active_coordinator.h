@@ -28,7 +28,10 @@ class ActiveCoordinator {
   void handle_frame(Link& link, const Frame& frame);
   void handle_link_down(LinkId link, LinkLoss loss);
 
-  bool has_changes() const { return !recovery_ && (!is_serving_ || state_.has_changes()); }
+  bool has_changes() const {
+    return !recovery_ && (!is_serving_ || state_.has_changes() ||
+                          get_committed_view().get_version().number < base_version_.number);
+  }
   std::vector<StoreWrite> take_writes();
   void handle_commit();
 
@@ -41,6 +44,7 @@ class ActiveCoordinator {
  private:
   /// Returns false if the node has seen a directory that this coordinator's store does not hold.
   bool check_version(Link& link, const RegisterNode& registration);
+  void handle_view_frame(Link& link, const Frame& frame);
   void reject_link(Link& link, std::string rejection);
   void disconnect_link(LinkId link);
   void disconnect_all();
@@ -56,7 +60,9 @@ class ActiveCoordinator {
   bool try_send_reply(LinkId link, OpenChannelReply& reply);
   void handle_admin_request(LinkId link, const AdminRequest& request);
   void create_channel(AdminRequest request, const std::function<void(AdminReply)>& on_reply);
-  AdminReply change_node(const AdminRequest& request);
+  /// Returns nothing if the reply waits in `drain_requests_`.
+  std::optional<AdminReply> change_node(LinkId admin_link, const AdminRequest& request);
+  void answer_drain_requests(NodeId node, const AdminReply& reply);
   void advance_time();
   void update_suspicions();
   void free_disk_space();
@@ -77,6 +83,8 @@ class ActiveCoordinator {
   bool is_serving_;
   /// The cluster id of all updates, and the version that the update which starts the service must exceed.
   ViewVersion base_version_;
+  /// The store's latest commits before the election were made while most mergers were away.
+  bool has_unverified_commits_;
   std::optional<DirectoryUpdate> update_in_flight_;
   bool is_complete_update_in_flight_ = false;
   Instant last_commit_time_;
@@ -88,9 +96,11 @@ class ActiveCoordinator {
   std::vector<std::pair<LinkId, AdminReply>> committing_admin_replies_;
   /// Closed when this coordinator is deposed, so that no command waits for a reply that cannot come.
   std::set<LinkId> admin_links_;
+  /// The admin links that wait for each node to announce its drain.
+  std::multimap<NodeId, LinkId> drain_requests_;
   std::optional<DirectoryRecovery> recovery_;
   /// The links on which a node has been asked for its view.
-  std::map<LinkId, NodeId> view_requests_;
+  std::map<LinkId, NodeEntry> view_requests_;
 };
 
 }  // namespace tracksplit

@@ -188,20 +188,33 @@ void ClusterState::remove_channel(ChannelId id) {
 }
 
 void ClusterState::set_blocked(const AccessBlock& block, bool is_blocked) {
+  edited_blocks_.insert(block);
   if (view_.set_blocked(block, is_blocked)) changed_blocks_.insert(block);
 }
 
-void ClusterState::restore_snapshot(const DirectoryUpdate& snapshot) {
-  for (const AccessBlock& block : std::set(view_.get_blocks())) set_blocked(block, false);
-  for (const AccessBlock& block : snapshot.blocks) set_blocked(block, true);
+void ClusterState::reserve_channel_id(ChannelId id) {
+  next_channel_id_ = std::max(next_channel_id_, ChannelId{to_integer(id) + 1});
+}
+
+void ClusterState::restore_snapshot(const DirectoryUpdate& snapshot, bool keeps_all_blocks) {
+  const std::set<AccessBlock> restored_blocks(snapshot.blocks.begin(), snapshot.blocks.end());
+  const auto restore_block = [&](const AccessBlock& block) {
+    if (!edited_blocks_.contains(block) && view_.set_blocked(block, restored_blocks.contains(block)))
+      changed_blocks_.insert(block);
+  };
+  if (!keeps_all_blocks) std::ranges::for_each(std::set(view_.get_blocks()), restore_block);
+  std::ranges::for_each(restored_blocks, restore_block);
   while (!view_.get_channels().empty()) remove_channel(view_.get_channels().begin()->first);
   while (!view_.get_nodes().empty()) remove_node(view_.get_nodes().begin()->first);
-  for (const NodeEntry& node : snapshot.nodes) put_node(node);
+  for (NodeEntry node : snapshot.nodes) {
+    if (view_.get_blocks().contains(make_lost_merger_block(node.id))) node.state = NodeState::lost;
+    put_node(node);
+  }
   for (const ChannelEntry& channel : snapshot.channels) put_channel(channel);
   next_channel_id_ = std::max(next_channel_id_, snapshot.next_channel_id);
 }
 
-DirectoryUpdate ClusterState::take_changes(size_t max_entry_count) {
+DirectoryUpdate ClusterState::take_changes(size_t max_entry_count, size_t max_size) {
   DirectoryUpdate update;
   size_t entry_count = 0;
   for (; entry_count < max_entry_count && !changed_blocks_.empty(); ++entry_count) {
@@ -214,9 +227,12 @@ DirectoryUpdate ClusterState::take_changes(size_t max_entry_count) {
     const NodeEntry* node = view_.find_node(id);
     node != nullptr ? update.nodes.push_back(*node) : update.removed_nodes.push_back(id);
   }
-  for (; entry_count < max_entry_count && !changed_channels_.empty(); ++entry_count) {
-    const ChannelId id = changed_channels_.extract(changed_channels_.begin()).value();
+  for (size_t size = 0; entry_count < max_entry_count && !changed_channels_.empty(); ++entry_count) {
+    const ChannelId id = *changed_channels_.begin();
     const ChannelEntry* channel = view_.find_channel(id);
+    size += channel != nullptr ? encode_to_bytes(*channel).size() : 0;
+    if (size > max_size && !update.channels.empty()) break;
+    changed_channels_.erase(id);
     channel != nullptr ? update.channels.push_back(*channel) : update.removed_channels.push_back(id);
   }
   // Nodes take an id below next_channel_id that has no entry for a removed channel. next_channel_id must
@@ -254,7 +270,11 @@ void ClusterState::announce_state(const ChannelEntry& channel) const {
 }
 
 void ClusterState::put_channel(ChannelEntry channel) {
-  if (const ChannelEntry* previous = view_.find_channel(channel.id)) update_usage(*previous, -1);
+  if (const ChannelEntry* previous = view_.find_channel(channel.id)) {
+    update_usage(*previous, -1);
+    if (previous->config && channel.config && channel.config != previous->config)
+      channel.config->revision = previous->config->revision + 1;
+  }
   update_usage(channel, 1);
   channel_statuses_.try_emplace(channel.id, ChannelStatus{.state_time = now_, .placement_time = now_});
   changed_channels_.insert(channel.id);

@@ -145,15 +145,20 @@ class ClusterState {
   void remove_channel(ChannelId id);
   void set_blocked(const AccessBlock& block, bool is_blocked);
 
-  /// Replaces the whole directory by `snapshot`, as uncommitted changes.
-  void restore_snapshot(const DirectoryUpdate& snapshot);
+  /// Makes every later channel id exceed `id`.
+  void reserve_channel_id(ChannelId id);
+  bool has_had_channels() const { return next_channel_id_ != ChannelId{1}; }
+
+  /// Replaces the directory by `snapshot`, as uncommitted changes. The blocks that were added or removed
+  /// since the election stay so; with `keeps_all_blocks`, no other block is removed either.
+  void restore_snapshot(const DirectoryUpdate& snapshot, bool keeps_all_blocks);
 
   bool has_changes() const {
     return !changed_nodes_.empty() || !changed_channels_.empty() || !changed_blocks_.empty();
   }
-  /// Returns a delta, without a version, of at most `max_entry_count` changed entries. Any prefix of these
-  /// deltas gives a valid directory.
-  DirectoryUpdate take_changes(size_t max_entry_count);
+  /// Returns a delta, without a version, of at most `max_entry_count` changed entries. Its channels take at
+  /// most `max_size` bytes, unless there is only one. Any prefix of these deltas gives a valid directory.
+  DirectoryUpdate take_changes(size_t max_entry_count, size_t max_size);
 
   /// Logs `event`, and passes it to `on_event`.
   void record_event(ClusterEvent event) const;
@@ -179,6 +184,8 @@ class ClusterState {
   std::set<NodeId> changed_nodes_;
   std::set<ChannelId> changed_channels_;
   std::set<AccessBlock> changed_blocks_;
+  /// The arguments of set_blocked since the election.
+  std::set<AccessBlock> edited_blocks_;
   std::map<NodeId, NodeStatus> node_statuses_;
   std::map<ChannelId, ChannelStatus> channel_statuses_;
   PerSource<PoolUsage> pools_;

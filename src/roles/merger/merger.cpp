@@ -67,7 +67,8 @@ class Merger::Impl {
                     {.on_node_change = [this](NodeId node) { handle_node_change(node); },
                      .on_channel_change = [this](ChannelId channel) { follow_directory(channel); },
                      .get_load = [this] { return measure_load(); },
-                     .measure_activity = [this] { return measure_activity(); }});
+                     .measure_activity = [this] { return measure_activity(); },
+                     .get_highest_channel_id = [this] { return get_highest_channel_id(); }});
   }
 
   void start_drain(std::function<void()> on_drained) {
@@ -147,9 +148,26 @@ class Merger::Impl {
     }
   }
 
+  ChannelId get_highest_channel_id() const {
+    return channels_.get_slots().empty() ? ChannelId::none : channels_.get_slots().rbegin()->first;
+  }
+
+  /// Coordinators whose disks were rolled back can reuse an id while all mergers that know it are down.
+  void discard_foreign_replica(ChannelId id) {
+    const ChannelEntry* entry = directory_.find_channel(id);
+    const auto slot = channels_.get_slots().find(id);
+    if (entry == nullptr || slot == channels_.get_slots().end() ||
+        slot->second.channel.get_replica().get_log().get_config().request.name == entry->name)
+      return;
+    spdlog::warn("discarding the log of incarnation={}, which now belongs to channel={:?}", to_integer(id),
+                 entry->name);
+    channels_.remove_channel(id);
+  }
+
   /// Creates, updates or deletes the replica of `id` to match the directory.
   void follow_directory(ChannelId id) {
     batch_.handle_messages();
+    discard_foreign_replica(id);
     const NodeId self = directory_.get_self_id();
     const ChannelEntry* entry = directory_.find_channel(id);
     HostedChannel* channel = channels_.find_channel_for_update(id);

@@ -106,7 +106,8 @@ void ControlPlaneTest::start_node(TestNode& node) {
       node.host, DirectoryClientOptions{.self_id = node.entry.id,
                                         .coordinator_addresses = coordinator_addresses_,
                                         .cache = node.cache,
-                                        .store_cache = [&node](const Bytes& cache) { node.cache = cache; }});
+                                        .store_cache = [&node](const Bytes& cache) { node.cache = cache; },
+                                        .on_drain_request = [&node] { node.directory->announce_drain(); }});
   node.directory->start(
       node.entry,
       {.on_channel_change = [this, &node](ChannelId id) { follow_channel(node, id); },
@@ -118,7 +119,8 @@ void ControlPlaneTest::start_node(TestNode& node) {
            },
        .on_publisher_move = [&node](ChannelId id,
                                     const std::string& address) { node.moved_publishers[id] = address; },
-       .measure_activity = [this, &node] { return measure_activity(node); }});
+       .measure_activity = [this, &node] { return measure_activity(node); },
+       .get_highest_channel_id = [&node] { return node.highest_channel_id; }});
 }
 
 ReportActivity ControlPlaneTest::measure_activity(TestNode& node) const {

@@ -32,6 +32,7 @@ struct TestNode {
   /// For the next activity report.
   std::vector<TrackMove> moves;
   std::vector<PublisherRefusal> refusals;
+  ChannelId highest_channel_id = ChannelId::none;
 };
 
 struct TestCoordinator {

@@ -123,6 +123,52 @@ TEST_F(ParameterChangeTest, DeposedCoordinatorEndsTheRequest) {
   EXPECT_EQ(set_parameters("video", "{}").outcome, AdminOutcome::unavailable);
 }
 
+TEST_F(ParameterChangeTest, SurvivesRestartsOfAllReplicasWithoutACoordinator) {
+  start_cluster();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  // The preferred leader misses the change, so even its stored view lacks it.
+  SimulatedCluster::kill_node(*replicas[0]);
+  ASSERT_EQ(set_parameters("video", R"({"jitter_us": 77})").outcome, AdminOutcome::ok);
+  run_for(50ms);
+  for (SimulatedNode* coordinator : get_cluster().list_nodes(Role::coordinator))
+    SimulatedCluster::kill_node(*coordinator);
+  get_cluster().start_node(*replicas[0]);
+  for (SimulatedNode* merger : replicas) {
+    run_for(3s);
+    SimulatedCluster::kill_node(*merger);
+    get_cluster().start_node(*merger);
+    run_for(3s);
+    EXPECT_THAT(offered_parameters["video"], HasSubstr(R"("jitter_us":77)"));
+  }
+  expect_live_viewer(2s);
+}
+
+TEST_F(ParameterChangeTest, ChangeAtAnyMomentOfALostQuorumIsKeptIfItIsConfirmed) {
+  size_t confirmed_count = 0;
+  for (Duration offset = -300ms; offset <= 1200ms; offset += 50ms) {
+    client.reset();
+    start_cluster();
+    const std::vector<SimulatedNode*> replicas = list_replicas();
+    SimulatedRuntime& injector = run->get_simulation().add_host("injector");
+    const auto timer = injector.create_timer([&] {
+      for (SimulatedNode* merger : {replicas[1], replicas[2]}) merger->host.pause();
+    });
+    timer->start_at(injector.now() + std::max(-offset, Duration{}));
+    run_for(std::max(offset, Duration{}));
+    const bool is_confirmed = set_parameters("video", R"({"jitter_us": 77})").outcome == AdminOutcome::ok;
+    confirmed_count += is_confirmed ? 1 : 0;
+    run_for(4s);
+    ASSERT_EQ(get_workload().get_incarnation_count(), 2);
+    // The last offer may be the old leader's, so the directory tells what the successor runs.
+    const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
+    const StageConfig& stage =
+        directory.find_channel_by_name("news")->config.value().tracks[video_track].stage;
+    EXPECT_EQ(stage.parameters.find(R"("jitter_us":77)") != std::string::npos, is_confirmed)
+        << "offset_ms=" << offset / 1ms;
+  }
+  EXPECT_GT(confirmed_count, 0);
+}
+
 TEST_F(ParameterChangeTest, SurvivesALostQuorum) {
   start_cluster();
   ASSERT_EQ(set_parameters("video", R"({"jitter_us": 77})").outcome, AdminOutcome::ok);

@@ -1,33 +1,55 @@
 #include "roles/coordinator/metadata/directory_recovery.h"
 
-#include "base/core/timing.h"
+#include "adapters/directory/control_link.h"
 
 namespace tracksplit {
 namespace {
 
 constexpr Duration collection_time = 10 * control_timing.heartbeat_interval;
+constexpr uint64_t verified_version_step = uint64_t{1} << 20;
 
 }  // namespace
+
+uint64_t compute_next_version(uint64_t number, bool is_verified) {
+  return is_verified ? (number / verified_version_step + 1) * verified_version_step : number + 1;
+}
+
+bool is_verified_version(uint64_t number) { return number % verified_version_step == 0; }
+
+AccessBlock make_superseded_cluster_block(uint64_t cluster_id) {
+  return {BlockKind::superseded_cluster, std::to_string(cluster_id)};
+}
 
 DirectoryRecovery::DirectoryRecovery(uint64_t cluster_id, Instant now)
     : cluster_id_(cluster_id), deadline_(now + collection_time) {}
 
-void DirectoryRecovery::add_view(NodeId node, DirectoryUpdate snapshot) {
+bool DirectoryRecovery::is_complete(Instant now, bool is_view_pending) const {
+  return now >= deadline_ + (is_view_pending ? view_transfer_timeout : 0us);
+}
+
+void DirectoryRecovery::add_config(ChannelConfigNotice notice) {
+  configs_.add_copy(notice.channel, std::move(notice.config));
+}
+
+void DirectoryRecovery::add_view(const NodeEntry& node, DirectoryUpdate snapshot) {
   const bool has_empty_placement = std::ranges::any_of(
       snapshot.channels, [](const ChannelEntry& channel) { return channel.replicas.empty(); });
-  if (!snapshot.is_snapshot || snapshot.version.cluster_id != cluster_id_ || has_empty_placement) return;
-  contributors_.insert(node);
-  for (const ChannelEntry& channel : snapshot.channels) {
-    if (channel.config) configs_.try_emplace(channel.id, *channel.config);
+  if (!snapshot.is_snapshot || snapshot.version.cluster_id != cluster_id_ || has_empty_placement ||
+      snapshot.version.number > max_reported_version)
+    return;
+  contributors_.insert(node.id);
+  if (node.role == Role::merger && snapshot.version.number > merger_version_) {
+    merger_version_ = snapshot.version.number;
+    merger_blocks_ = snapshot.blocks;
   }
+  configs_.take_copies(snapshot);
   if (!newest_ || snapshot.version.number > newest_->version.number) newest_ = std::move(snapshot);
 }
 
 std::optional<DirectoryUpdate> DirectoryRecovery::take_snapshot() {
   if (!newest_) return std::nullopt;
-  for (ChannelEntry& channel : newest_->channels) {
-    if (auto config = configs_.extract(channel.id)) channel.config = std::move(config.mapped());
-  }
+  for (ChannelEntry& channel : newest_->channels) configs_.update_entry(channel);
+  newest_->blocks.insert(newest_->blocks.end(), merger_blocks_.begin(), merger_blocks_.end());
   return std::exchange(newest_, std::nullopt);
 }
 

@@ -4,24 +4,38 @@
 #include <map>
 #include <set>
 
-#include "protocol/peer/control_messages.h"
+#include "adapters/directory/config_copies.h"
 
 namespace tracksplit {
 
-/// Rebuilds the directory from the views of running nodes, after every copy of the metadata store was erased
-/// or rolled back. Publishing the store's own, older directory would reuse channel ids and drop live
-/// channels.
+/// No cluster reaches this version number, and the next ones do not overflow.
+inline constexpr uint64_t max_reported_version = uint64_t{1} << 62;
+
+/// Returns the version number of the commit after `number`. It rises by a large step if `is_verified`, which
+/// says that most mergers have accepted the store, and else by one. So a store that was rolled back does not
+/// overtake the nodes' versions while it waits for them.
+uint64_t compute_next_version(uint64_t number, bool is_verified);
+bool is_verified_version(uint64_t number);
+
+AccessBlock make_superseded_cluster_block(uint64_t cluster_id);
+
+/// Rebuilds the directory from the nodes' views, after every copy of the metadata store was erased or rolled
+/// back. Publishing the store's own, older directory would reuse channel ids and drop live channels.
 class DirectoryRecovery {
  public:
   DirectoryRecovery(uint64_t cluster_id, Instant now);
 
   uint64_t get_cluster_id() const { return cluster_id_; }
   bool has_view_from(NodeId node) const { return contributors_.contains(node); }
-  void add_view(NodeId node, DirectoryUpdate snapshot);
+  void add_config(ChannelConfigNotice notice);
+  void add_view(const NodeEntry& node, DirectoryUpdate snapshot);
+  bool has_merger_view() const { return merger_version_ != 0; }
 
   /// Every running node has had the time to send its view.
-  bool is_complete(Instant now) const { return now >= deadline_; }
-  /// Returns the newest view, with the configurations of all views; empty if no node sent one.
+  bool is_complete(Instant now, bool is_view_pending) const;
+  /// Returns the newest view, with the newest configuration of each channel; empty if no node sent a view.
+  /// It also has the blocks of the newest view of a merger, so that the key of an ingest or an edge, which
+  /// face the internet, cannot undo a stop or a revocation.
   std::optional<DirectoryUpdate> take_snapshot();
 
  private:
@@ -29,7 +43,10 @@ class DirectoryRecovery {
   Instant deadline_;
   std::set<NodeId> contributors_;
   std::optional<DirectoryUpdate> newest_;
-  std::map<ChannelId, ChannelConfig> configs_;
+  /// Of the newest view of a merger.
+  uint64_t merger_version_ = 0;
+  std::vector<AccessBlock> merger_blocks_;
+  ConfigCopies configs_;
 };
 
 }  // namespace tracksplit

@@ -152,9 +152,10 @@ void add_channel_summary(StatusDocument& status, const ClusterState& state, cons
   }
   if (selector != "*") return;
   status.details["stopped_channels"] = status.details["revoked_ids"] = json::array();
-  for (const AccessBlock& block : state.get_view().get_blocks())
-    status.details[block.kind == BlockKind::channel ? "stopped_channels" : "revoked_ids"].push_back(
-        block.name);
+  for (const AccessBlock& block : state.get_view().get_blocks()) {
+    if (block.kind == BlockKind::channel) status.details["stopped_channels"].push_back(block.name);
+    if (block.kind == BlockKind::credential) status.details["revoked_ids"].push_back(block.name);
+  }
 }
 
 }  // namespace tracksplit

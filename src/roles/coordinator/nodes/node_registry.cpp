@@ -151,6 +151,7 @@ void NodeRegistry::retire_node(NodeId id, std::string_view reason) {
   state_.record_event(make_node_event(event_types::node_lost, *state_.get_view().find_node(id),
                                       fmt::format("is lost: {}", reason)));
   state_.set_node_state(id, NodeState::lost);
+  state_.set_blocked(make_lost_merger_block(id), true);
   state_.get_status(id).disconnect_time = state_.now();
 }
 
@@ -171,21 +172,33 @@ bool NodeRegistry::is_link_state_known() const {
   return 2 * connected_count >= up_count;
 }
 
+bool NodeRegistry::has_merger_majority() const {
+  size_t merger_count = 0;
+  size_t connected_count = 0;
+  for (const auto& [id, node] : state_.get_view().get_nodes()) {
+    if (node.role != Role::merger || node.state == NodeState::lost) continue;
+    ++merger_count;
+    connected_count += state_.get_status(id).is_connected ? 1 : 0;
+  }
+  return 2 * connected_count > merger_count;
+}
+
 void NodeRegistry::check_timeouts() {
   state_.is_awaiting_nodes =
       is_in_grace_period() && std::ranges::any_of(state_.get_view().get_nodes(), [&](const auto& item) {
         return item.second.state == NodeState::up && !state_.get_status(item.first).is_connected;
       });
+  // If most mergers are away, the cause is the network or the power, and their disks will return.
+  if (!has_merger_majority()) outage_time_ = state_.now();
   if (is_in_grace_period()) return;
+  const bool is_outage_recent = state_.now() - outage_time_ < state_.get_policy().lost_timeout;
   std::vector<NodeId> disconnected;
-  size_t merger_count = 0;
-  size_t connected_merger_count = 0;
+  bool is_replica_away = false;
   for (const auto& [id, node] : state_.get_view().get_nodes()) {
-    const bool is_connected = state_.get_status(id).is_connected;
-    if (!is_connected) disconnected.push_back(id);
-    if (node.role != Role::merger || node.state == NodeState::lost) continue;
-    ++merger_count;
-    connected_merger_count += is_connected ? 1 : 0;
+    const NodeStatus& status = state_.get_status(id);
+    if (status.is_connected) continue;
+    disconnected.push_back(id);
+    is_replica_away |= node.state != NodeState::lost && status.usage.replica_count != 0;
   }
   for (const NodeId id : disconnected) {
     const NodeEntry& node = *state_.get_view().find_node(id);
@@ -202,12 +215,9 @@ void NodeRegistry::check_timeouts() {
       state_.set_node_state(id, NodeState::down);
     } else if (silence >= state_.get_policy().lost_timeout) {
       constexpr std::string_view reason = "it has been down for the lost timeout";
-      // If most mergers are away, the cause is the network or the power, and their disks will return.
-      if (!has_replicas) {
-        remove_node(id, reason);
-      } else if (connected_merger_count * 2 > merger_count) {
-        retire_node(id, reason);
-      }
+      // Removing the mergers without replicas would make the remaining minority a majority.
+      if (node.role == Role::merger && is_outage_recent && is_replica_away) continue;
+      has_replicas ? retire_node(id, reason) : remove_node(id, reason);
     }
   }
 }
@@ -215,6 +225,8 @@ void NodeRegistry::check_timeouts() {
 void NodeRegistry::remove_node(NodeId id, std::string_view reason) {
   state_.record_event(make_node_event(event_types::node_removed, *state_.get_view().find_node(id),
                                       fmt::format("is removed: {}", reason)));
+  // An earlier release may have declared it lost.
+  if (state_.get_node_state(id) == NodeState::lost) state_.set_blocked(make_lost_merger_block(id), true);
   state_.remove_node(id);
 }
 

@@ -28,6 +28,8 @@ class NodeRegistry {
   /// The grace period has ended, or half of the mergers have connected. Nodes find a new coordinator at
   /// nearly the same time, so the absence of another one then confirms an ingest's report of its failure.
   bool is_link_state_known() const;
+  /// More than half of the mergers that are not lost are connected.
+  bool has_merger_majority() const;
   /// Marks, declares lost or removes the nodes that have been disconnected for long enough.
   void check_timeouts();
 
@@ -36,6 +38,8 @@ class NodeRegistry {
 
   ClusterState& state_;
   Instant grace_end_time_;
+  /// The latest check without has_merger_majority(). No merger's lost timeout starts before it.
+  Instant outage_time_;
 };
 
 }  // namespace tracksplit

@@ -264,7 +264,9 @@ TEST_F(PlacementTest, LostTimeoutSparesMergersWhileMostAreDown) {
   EXPECT_EQ(get_view().find_node(mergers_[0]->entry.id)->state, NodeState::down);
   EXPECT_EQ(get_view().find_node(nodes_.back().entry.id), nullptr);
   start_node(*mergers_[1]);
-  simulation_.run_for(2s);
+  simulation_.run_for(19s);
+  EXPECT_EQ(get_view().find_node(mergers_[0]->entry.id)->state, NodeState::down);
+  simulation_.run_for(3s);
   EXPECT_EQ(get_view().find_node(mergers_[0]->entry.id)->state, NodeState::lost);
 }
 

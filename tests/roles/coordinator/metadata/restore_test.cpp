@@ -1,0 +1,232 @@
+// Stores that were erased or rolled back, and nodes whose copies of the directory differ.
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "roles/coordinator/control_plane_fixture.h"
+
+namespace tracksplit {
+namespace {
+
+using testing::HasSubstr;
+
+class RestoreTest : public ControlPlaneTest {
+ protected:
+  void SetUp() override {
+    // The replicas of a merger stay with it while it restarts.
+    policy_.repair_delay = 1min;
+    start_cluster(7);
+    ASSERT_TRUE(open_channels(4).empty());
+    simulation_.run_for(4s);
+  }
+
+  void replace_store(const MemoryStoreState& store_state) {
+    for (TestCoordinator& node : coordinators_) kill_coordinator(node);
+    store_state_ = store_state;
+    for (TestCoordinator& node : coordinators_) start_coordinator(node);
+  }
+
+  /// Of the nodes that exist now.
+  void partition_nodes_from_coordinators() {
+    for (TestCoordinator& coordinator : coordinators_) {
+      for (TestNode& node : nodes_) simulation_.get_network().partition(coordinator.host, node.host);
+    }
+  }
+
+  void heal_partitions() {
+    simulation_.get_network().heal_partitions();
+    simulation_.run_for(10s);
+    wait_for_nodes();
+  }
+
+  void restart_node(TestNode& node) {
+    kill_node(node);
+    start_node(node);
+  }
+
+  void execute_command(AdminAction action, const std::string& name) {
+    ASSERT_EQ(execute_request({action, name}), AdminOutcome::ok);
+  }
+
+  void set_jitter(int jitter_us) {
+    const uint32_t version = get_config(get_view()).parameter_change.version + 1;
+    edit_report_ = [version](ChannelReport& report) { report.parameter_result = ParameterResult{version}; };
+    ASSERT_EQ(execute_request({.action = AdminAction::set_parameters,
+                               .name = "channel-0",
+                               .stage = "video",
+                               .parameters = fmt::format(R"({{"jitter_us": {}}})", jitter_us)}),
+              AdminOutcome::ok);
+  }
+
+  static const ChannelConfig& get_config(const Directory& view) {
+    return view.get_channels().at(ChannelId{1}).config.value();
+  }
+  static const std::string& get_parameters(const Directory& view) {
+    return get_config(view).tracks[video_track].stage.parameters;
+  }
+  bool is_revoked(const std::string& id) const { return get_view().is_blocked(BlockKind::credential, id); }
+};
+
+TEST_F(RestoreTest, BackupAtAFullRestartIsRepairedFromTheMergersDisks) {
+  execute_command(AdminAction::revoke_credential, "allowed-later");
+  const MemoryStoreState backup = store_state_;
+  const ChannelId rehearsal = start_channel("rehearsal");
+  set_jitter(77);
+  execute_command(AdminAction::allow_credential, "allowed-later");
+  execute_command(AdminAction::stop_channel, "channel-1");
+  simulation_.run_for(200ms);
+  for (TestNode& node : nodes_) kill_node(node);
+  replace_store(backup);
+  // The coordinators commit that every node is down.
+  simulation_.run_for(20s);
+  for (TestNode& node : nodes_) start_node(node);
+  heal_partitions();
+  EXPECT_EQ(get_entry(rehearsal).name, "rehearsal");
+  EXPECT_THAT(get_parameters(get_view()), HasSubstr(R"("jitter_us":77)"));
+  EXPECT_TRUE(get_view().is_blocked(BlockKind::channel, "channel-1"));
+  EXPECT_FALSE(is_revoked("allowed-later"));
+  EXPECT_GT(start_channel("news"), rehearsal);
+}
+
+TEST_F(RestoreTest, NewIdExceedsThatOfEveryStoredReplica) {
+  mergers_[0]->highest_channel_id = ChannelId{40};
+  restart_node(*mergers_[0]);
+  heal_partitions();
+  EXPECT_EQ(start_channel("news"), ChannelId{41});
+}
+
+TEST_F(RestoreTest, CommandsDuringAPartitionNeitherHideARollbackNorAreLost) {
+  execute_command(AdminAction::revoke_credential, "allowed-later");
+  const MemoryStoreState backup = store_state_;
+  execute_command(AdminAction::revoke_credential, "before");
+  partition_nodes_from_coordinators();
+  replace_store(backup);
+  simulation_.run_for(5s);
+  for (int index = 0; index < 5; ++index)
+    execute_command(AdminAction::revoke_credential, fmt::format("after-{}", index));
+  execute_command(AdminAction::allow_credential, "allowed-later");
+  execute_command(AdminAction::stop_channel, "channel-1");
+  heal_partitions();
+  EXPECT_TRUE(is_revoked("before"));
+  EXPECT_TRUE(is_revoked("after-0"));
+  EXPECT_FALSE(is_revoked("allowed-later"));
+  EXPECT_TRUE(get_view().find_channel_by_name("channel-1")->is_stopped);
+}
+
+TEST_F(RestoreTest, RevocationOfAnEarlierCoordinatorSurvivesTheRestore) {
+  for (const bool is_erased : {false, true}) {
+    const MemoryStoreState backup = is_erased ? MemoryStoreState{} : store_state_;
+    execute_command(AdminAction::revoke_credential, fmt::format("before-{}", is_erased));
+    partition_nodes_from_coordinators();
+    replace_store(backup);
+    simulation_.run_for(5s);
+    execute_command(AdminAction::revoke_credential, fmt::format("after-{}", is_erased));
+    replace_store(store_state_);
+    heal_partitions();
+    EXPECT_TRUE(is_revoked(fmt::format("before-{}", is_erased)));
+    EXPECT_TRUE(is_revoked(fmt::format("after-{}", is_erased)));
+  }
+}
+
+TEST_F(RestoreTest, NewNodesThatRegisterFirstJoinTheRestoredCluster) {
+  const uint64_t cluster_id = get_view().get_cluster_id();
+  partition_nodes_from_coordinators();
+  replace_store({});
+  TestNode& new_merger = add_merger(0);
+  const TestNode& new_processor = add_node({.role = Role::audio_processor});
+  const TestNode& new_edge = add_node({.role = Role::edge});
+  simulation_.run_for(30s);
+  ASSERT_TRUE(new_edge.directory->is_coordinator_reachable());
+  kill_node(new_merger);
+  simulation_.get_network().heal_partitions();
+  simulation_.run_for(10s);
+  replace_store(store_state_);
+  start_node(new_merger);
+  heal_partitions();
+  for (const TestNode* node : {&std::as_const(new_merger), &new_processor, &new_edge})
+    EXPECT_EQ(node->directory->get_cluster_id(), cluster_id);
+  EXPECT_EQ(new_edge.directory->get_channels().size(), 4);
+}
+
+TEST_F(RestoreTest, ViewOfAnEdgeUndoesNoRevocation) {
+  execute_command(AdminAction::revoke_credential, "token");
+  ViewVersion version{get_view().get_cluster_id(), uint64_t{1} << 40};
+  const NodeEntry self{.id = NodeId{99}, .role = Role::edge, .name = "wrong-edge"};
+  LinkPool links(simulation_.add_host(self.name), Hello{self.id, Role::coordinator},
+                 {.on_frame =
+                      [&](Link& link, const Frame& frame) {
+                        if (frame.type == FetchView::type)
+                          link.send(DirectoryUpdate{.version = version, .is_snapshot = true});
+                      },
+                  .on_up =
+                      [&](Link& link) {
+                        link.send(RegisterNode{self, version, true});
+                      }},
+                 control_timing);
+  const auto offer_view = [&](ViewVersion offered_version) {
+    version = offered_version;
+    const LinkId link = links.dial_peer(NodeId::none, get_leader().coordinator->get_address()).get_id();
+    simulation_.run_for(100ms);
+    links.close_link(link);
+    heal_partitions();
+    EXPECT_TRUE(is_revoked("token"));
+  };
+  offer_view(version);
+  EXPECT_EQ(get_view().get_channels().size(), 4);
+  // Most mergers are away, so the coordinator cannot tell that its store is current.
+  partition_nodes_from_coordinators();
+  simulation_.run_for(5s);
+  offer_view({version.cluster_id, 2 * version.number});
+}
+
+TEST_F(RestoreTest, RestoreTakesTheNewestCopyOfAConfig) {
+  for (int round = 1; round <= 4; ++round) {
+    // Nodes that restart without a coordinator keep the copies that they fetch, and get no updates of them.
+    partition_nodes_from_coordinators();
+    for (TestNode& node : nodes_) {
+      restart_node(node);
+      simulation_.run_for(1s);
+    }
+    heal_partitions();
+    set_jitter(round);
+    replace_store({});
+    heal_partitions();
+    restart_node(*ingest_);
+    wait_for_nodes();
+    EXPECT_THAT(get_parameters(get_view()), HasSubstr(fmt::format(R"("jitter_us":{})", round)));
+  }
+}
+
+TEST_F(RestoreTest, RestartedNodesFetchTheNewestConfigsWithoutACoordinator) {
+  set_jitter(11);
+  simulation_.run_for(2s);
+  TestNode& merger = get_node(get_entry(ChannelId{1}).replicas.back());
+  kill_node(merger);
+  simulation_.run_for(100ms);
+  set_jitter(77);
+  for (TestCoordinator& node : coordinators_) kill_coordinator(node);
+  kill_node(*ingest_);
+  for (int round = 0; round < 4; ++round) {
+    for (TestNode* node : {&merger, ingest_}) start_node(*node);
+    simulation_.run_for(500ms);
+    for (const TestNode* node : {&merger, ingest_})
+      EXPECT_THAT(get_parameters(*node->directory), HasSubstr(R"("jitter_us":77)"));
+    for (const auto& [id, channel] : get_view().get_channels()) EXPECT_TRUE(channel.config.has_value());
+    for (TestNode* node : {&merger, ingest_}) kill_node(*node);
+  }
+}
+
+TEST(AdoptParametersTest, OlderCopyChangesNothing) {
+  const ChannelConfig original{.tracks = {{.name = "video", .stage = {.parameters = "old"}}}};
+  ChannelConfig pending = original;
+  pending.parameter_change = {1, {video_track}, "new"};
+  ChannelConfig confirmed = original;
+  confirmed.parameter_change = {1};
+  pending.parameter_change.apply_to(confirmed.tracks[video_track].stage);
+  ChannelConfig config = original;
+  for (const ChannelConfig& copy : {pending, confirmed, pending, original}) adopt_parameters(config, copy);
+  EXPECT_EQ(config, confirmed);
+}
+
+}  // namespace
+}  // namespace tracksplit

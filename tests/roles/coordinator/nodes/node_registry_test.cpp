@@ -1,0 +1,65 @@
+#include "roles/coordinator/control_plane_fixture.h"
+
+namespace tracksplit {
+namespace {
+
+class NodeRegistryTest : public ControlPlaneTest {
+ protected:
+  NodeState get_state(const TestNode& node) const { return get_view().get_nodes().at(node.entry.id).state; }
+};
+
+TEST_F(NodeRegistryTest, MergersThatReturnLastAfterALongOutageAreNotLost) {
+  policy_.lost_timeout = 20s;
+  start_cluster(7);
+  const std::vector<NodeId> replicas = get_entry(start_channel("news")).replicas;
+  for (TestNode* merger : mergers_) kill_node(*merger);
+  simulation_.run_for(60s);
+  for (TestNode* merger : mergers_) {
+    if (std::ranges::count(replicas, merger->entry.id) == 0) start_node(*merger);
+  }
+  simulation_.run_for(15s);
+  for (const NodeId merger : replicas) start_node(get_node(merger));
+  wait_for_nodes();
+}
+
+TEST_F(NodeRegistryTest, AbsentMergersWithoutReplicasStillCountAgainstTheMajority) {
+  policy_.lost_timeout = 20s;
+  start_cluster(7);
+  const std::vector<NodeId> replicas = get_entry(start_channel("news")).replicas;
+  for (TestNode* merger : mergers_) {
+    if (merger->entry.id != replicas[0] && merger->entry.id != replicas[1]) kill_node(*merger);
+  }
+  simulation_.run_for(60s);
+  EXPECT_EQ(get_state(get_node(replicas[2])), NodeState::down);
+}
+
+TEST_F(NodeRegistryTest, LostMergerIsRefusedAfterItsEntryHasExpiredAndTheStoreWasRestored) {
+  start_cluster(4);
+  start_channel("news");
+  TestNode& merger = *mergers_[0];
+  kill_node(merger);
+  simulation_.run_for(5s);
+  ASSERT_EQ(execute_request({AdminAction::remove_node, merger.entry.name}), AdminOutcome::ok);
+  simulation_.run_for(70s);
+  store_state_ = {};
+  restart_coordinators();
+  start_node(merger);
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_view().find_node(merger.entry.id), nullptr);
+  EXPECT_TRUE(get_view().is_node_lost(merger.entry.id));
+  EXPECT_TRUE(get_status("*")["revoked_ids"].empty());
+}
+
+TEST_F(NodeRegistryTest, DrainIsConfirmedOnlyIfTheNodeHasReceivedIt) {
+  start_cluster(4);
+  TestNode& merger = *mergers_[0];
+  for (TestCoordinator& node : coordinators_) simulation_.get_network().partition(node.host, merger.host);
+  EXPECT_EQ(execute_request({AdminAction::drain_node, merger.entry.name}), AdminOutcome::conflict);
+  simulation_.get_network().heal_partitions();
+  wait_for_nodes();
+  EXPECT_EQ(execute_request({AdminAction::drain_node, merger.entry.name}), AdminOutcome::ok);
+  EXPECT_EQ(merger.directory->get_self().state, NodeState::draining);
+}
+
+}  // namespace
+}  // namespace tracksplit
