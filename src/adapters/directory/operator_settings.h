@@ -3,6 +3,7 @@
 // What `channel create` has set for a name. It holds until an operator ends or stops the channel, or the
 // name's last entry expires.
 
+#include "base/core/channel_settings.h"
 #include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
@@ -29,7 +30,9 @@ inline OperatorSettings get_operator_settings(const ChannelEntry* latest, MediaF
   const ChannelConfig& config = *latest->config;
   OperatorSettings result = get_operator_settings(config);
   if (latest->is_broadcast_running()) return result;
-  result.settings = config.operator_settings;
+  // Earlier releases stored no operator_settings, and did not mark `channel end`, so only their delay stays.
+  result.settings =
+      apply_defaults(config.operator_settings, {.playout_delay = result.settings.playout_delay});
   // Video without a private stage is an exemption for one broadcast, which a publisher must not prolong.
   const bool is_exemption =
       format == MediaFormat::h264_aac &&

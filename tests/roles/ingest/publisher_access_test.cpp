@@ -141,6 +141,14 @@ TEST_F(CreatedChannelTest, PublishersEndKeepsAllSettingsButAPipelineWithoutPriva
   EXPECT_EQ(get_authorized_settings(), (ChannelSettings{"studio", {"it"}, 7s}));
 }
 
+TEST_F(CreatedChannelTest, DelayThatAnEarlierReleaseStoredOutlastsThePublishersEnd) {
+  entry.state = ChannelState::ended;
+  entry.config->operator_settings = {};
+  ChannelSettings expected = config.ingest.publish_policy.settings;
+  expected.playout_delay = 7s;
+  EXPECT_EQ(get_authorized_settings(), expected);
+}
+
 TEST_F(CreatedChannelTest, RequestThatIsAdmittedAfterTheEndIsRefused) {
   ASSERT_EQ(authorize_request(), "");
   EXPECT_THAT(check_settings(expand_channel()), HasSubstr("has ended"));
