@@ -7,6 +7,8 @@ namespace {
 
 /// Allows the new session's other source to start a little earlier than its first unit.
 constexpr Duration session_spacing = 100ms;
+/// A new session whose clock is further ahead of the real time would freeze the output for that long.
+constexpr Duration max_session_lead = 500ms;
 
 std::optional<SourceTime> find_timeline_end(const InputState& input) {
   std::optional<SourceTime> end;
@@ -31,12 +33,13 @@ bool follows_suspension(const InputState& input, const Unit& unit) {
 
 }  // namespace
 
-Duration choose_timestamp_offset(const InputState& input, const Unit& first_unit, Duration requested_offset) {
+Duration choose_timestamp_offset(const InputState& input, const Unit& first_unit, Duration requested_offset,
+                                 Duration idle_time) {
   const std::optional<SourceTime> end = find_timeline_end(input);
   if (!end) return requested_offset;
   const SourceTime continued = first_unit.timestamp + input.timestamp_offset;
   if (!is_late(input.sources[first_unit.source], continued) && continued >= *end - session_spacing &&
-      continued <= *end + max_timestamp_step) {
+      continued <= *end + std::min(idle_time + max_session_lead, max_timestamp_step)) {
     return input.timestamp_offset;
   }
   return *end + session_spacing - first_unit.timestamp;

@@ -38,9 +38,14 @@ TEST(UnitRules, LimitsTheGroupOfPictures) {
 }
 
 TEST(UnitRules, OffsetContinuesTheTimelineOnlyWhenTheEncoderRestarts) {
-  EXPECT_EQ(choose_timestamp_offset({}, make_frame(5s), 0s), 0s);
-  EXPECT_EQ(choose_timestamp_offset(make_running_input(), make_frame(101s), 0s), 0s);
-  EXPECT_EQ(choose_timestamp_offset(make_running_input(), make_frame(0s), 0s), 100'140ms);
+  EXPECT_EQ(choose_timestamp_offset({}, make_frame(5s), 0s, 1s), 0s);
+  EXPECT_EQ(choose_timestamp_offset(make_running_input(), make_frame(101s), 0s, 1s), 0s);
+  EXPECT_EQ(choose_timestamp_offset(make_running_input(), make_frame(0s), 0s, 1s), 100'140ms);
+}
+
+TEST(UnitRules, OffsetRemovesAStepThatExceedsTheTimeWithoutUnits) {
+  EXPECT_EQ(choose_timestamp_offset(make_running_input(), make_frame(108s), 0s, 8s), 0s);
+  EXPECT_EQ(choose_timestamp_offset(make_running_input(), make_frame(108s), 0s, 600ms), -7860ms);
 }
 
 TEST(BacklogPacer, AdmitsInRealTimeWhileCostlyStagesAreBehind) {
