@@ -124,7 +124,12 @@ std::optional<Duration> Timeline::resolve_first_time(bool is_final) {
                           times[0] > std::max(times[1], times[2]) +
                                          (source == Source::video ? min_jump : clock.cadence.get_tolerance());
   const Duration time = is_outlier ? times[1] - clock.cadence.get_interval() : times[0];
-  if (!other.last_time) return time;
+  if (!other.last_time) {
+    // No encoder sends a negative timestamp: it was unwrapped from a wrong one. HLS cannot carry it.
+    if (time >= -max_delay_change) return time;
+    clock.offset += max_initial_distance - time;
+    return max_initial_distance;
+  }
 
   // The other source's clock has run on while it paused, as a still picture does. If the connection has
   // stalled instead, that source's next frames arrive together with these.

@@ -343,6 +343,15 @@ TEST(TimelineTest, OutlierAtAnyOfTheFirstFramesIsRemoved) {
   }
 }
 
+TEST(TimelineTest, WrongFirstTimestampDoesNotMakeTheTimelineNegative) {
+  std::vector<Sample> samples = capture_stream(30);
+  shift_timestamps(samples, std::nullopt, 0s, 3'000'000s);
+  samples.front().encoder_time = 0s;
+  run_timeline(samples);
+  EXPECT_TRUE(is_in_sync(samples));
+  for (const Sample& sample : samples) ASSERT_GE(sample.output_time, 0s);
+}
+
 TEST(TimelineTest, PauseOfOneOrBothSourcesKeepsItsLength) {
   for (const PerSource<bool> is_paused : {PerSource<bool>{true, false}, {false, true}, {true, true}}) {
     for (const Duration length : {100ms, 700ms, 20'000ms}) {
