@@ -43,6 +43,30 @@ TEST_F(UnitBuilderTest, BFramesCarryRankedPresentationTimes) {
   EXPECT_THAT(offsets_ms, ElementsAre(0, 120, 0, -80, -40));
 }
 
+TEST_F(UnitBuilderTest, NegativeCompositionOffsetsNameEachPictureOnce) {
+  add_video(0, 0);
+  int64_t decode_ms = 0;
+  // One B-frame, then a pyramid of three.
+  for (const int64_t time_ms : {80, 40, 240, 160, 120, 200, 280}) add_video(decode_ms += 40, time_ms, false);
+  EXPECT_THAT(times_us.video, ElementsAre(0, 40'000, 80'000, 120'000, 160'000, 200'000, 240'000, 280'000));
+  EXPECT_THAT(offsets_ms, ElementsAre(0, 40, -40, 120, 0, -80, -40, 0));
+}
+
+TEST_F(UnitBuilderTest, UnitWaitsForThePictureOfItsTimestamp) {
+  add_video(0, 80);
+  int64_t decode_ms = 0;
+  for (const int64_t time_ms : {240, 160, 120, 200, 400}) add_video(decode_ms += 40, time_ms, false);
+  EXPECT_THAT(times_us.video, ElementsAre(80'000));
+  add_video(240, 320, false);
+  EXPECT_THAT(times_us.video, ElementsAre(80'000, 120'000, 160'000, 200'000, 240'000));
+}
+
+TEST_F(UnitBuilderTest, VideoThatStopsIsEmittedWhileAudioGoesOn) {
+  add_video(0, 80);
+  for (int64_t time_ms = 0; time_ms < 950; time_ms += 23) add_audio(time_ms);
+  EXPECT_THAT(times_us.video, ElementsAre(80'000));
+}
+
 TEST_F(UnitBuilderTest, VideoStartsAtKeyframeAndNeverRepeatsTimestamp) {
   add_video(0, 0, false);
   for (const int64_t time : {40, 40, 80}) add_video(time, time);
