@@ -27,17 +27,23 @@ RtmpConnection::RtmpConnection(GatewayContext& context, UniqueDescriptor socket,
     : EncoderConnection(context, get_remote_address(socket.get())),
       poller_(context.loop.get_poller()),
       socket_(std::move(socket)),
+      slices_([this](MediaFrame frame) {
+        if (frame.follows_loss) {
+          report_loss(
+              "has lost or damaged video frames, which freezes the picture until the next keyframe: lower "
+              "its "
+              "bitrate");
+        }
+        if (!is_stream_closed()) add_frame(std::move(frame));
+      }),
       session_({.on_publish =
                     [this](std::string_view stream_name) { start_stream(parse_stream_name(stream_name)); },
-                .on_frame =
-                    [this](MediaFrame frame) {
-                      if (frame.follows_loss)
-                        report_loss(
-                            "has lost or damaged video frames, which freezes the picture until the next "
-                            "keyframe: lower its bitrate");
-                      add_frame(std::move(frame));
-                    },
-                .on_end = [this] { end_stream(); }}) {
+                .on_frame = [this](MediaFrame frame) { slices_.add_frame(std::move(frame)); },
+                .on_end =
+                    [this] {
+                      slices_.finish_stream(false);
+                      end_stream();
+                    }}) {
   if (tls != nullptr) tls_.emplace(*tls, "");
   poller_.add(socket_.get(), EPOLLIN, [this](uint32_t) { read_input(); });
 }
@@ -47,6 +53,7 @@ RtmpConnection::~RtmpConnection() {
 }
 
 void RtmpConnection::handle_tick() {
+  slices_.handle_tick();
   EncoderConnection::handle_tick();
   flush_output();
   if (!is_stream_closed()) return;
@@ -98,6 +105,7 @@ void RtmpConnection::close_socket() {
   if (!socket_.is_open()) return;
   poller_.remove(socket_.get());
   socket_ = {};
+  slices_.finish_stream(true);
   interrupt_stream();
 }
 

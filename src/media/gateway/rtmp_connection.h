@@ -4,6 +4,7 @@
 #include "base/net/tls.h"
 #include "media/gateway/encoder_connection.h"
 #include "media/gateway/rtmp_session.h"
+#include "media/gateway/slice_assembler.h"
 
 namespace tracksplit {
 
@@ -31,6 +32,7 @@ class RtmpConnection final : public EncoderConnection {
   Poller& poller_;
   UniqueDescriptor socket_;
   std::optional<TlsSession> tls_;
+  SliceAssembler slices_;
   RtmpSession session_;
   ByteQueue output_;
   std::optional<Instant> linger_deadline_;
