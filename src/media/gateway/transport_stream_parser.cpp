@@ -5,6 +5,7 @@
 #include <bitstream/mpeg/ts.h>
 
 #include <map>
+#include <numeric>
 
 #include "media/aac/adts.h"
 #include "media/gateway/big_endian.h"
@@ -15,6 +16,7 @@ namespace tracksplit {
 namespace {
 
 constexpr int timestamp_bit_count = 33;
+constexpr uint16_t service_description_pid = 0x11;
 using Ticks = std::chrono::duration<int64_t, std::ratio<1, 90'000>>;
 /// biTStream's validators may read a length field's worth beyond a damaged section.
 constexpr size_t section_buffer_size = 2 * (PSI_PRIVATE_MAX_SIZE + PSI_HEADER_SIZE) + 64;
@@ -65,49 +67,103 @@ std::optional<StreamKind> identify_stream(uint8_t stream_type, ByteSpan descript
   return std::nullopt;
 }
 
-/// Multiplexers stuff the adaptation field of the last packet of a PES packet.
-bool has_stuffing(const uint8_t* header) {
-  constexpr size_t flags_and_clock_reference_size = 7;
-  if (!ts_has_adaptation(header)) return false;
-  const size_t size = ts_get_adaptation(header);
-  if (size == 0 || header[TS_HEADER_SIZE + 1] == 0) return true;
-  return size > (tsaf_has_pcr(header) ? flags_and_clock_reference_size : 1);
+/// Multiplexers stuff the adaptation field of the last packet of a PES packet. Follows table 2-6 of ISO/IEC
+/// 13818-1; `packet` has a payload.
+bool has_stuffing(ByteSpan packet) {
+  if (!ts_has_adaptation(packet.data())) return false;
+  const ByteSpan field = packet.subspan(TS_HEADER_SIZE + 1, ts_get_adaptation(packet.data()));
+  if (field.empty() || field[0] == 0) return true;
+  const auto has_flag = [&](uint8_t flag) { return (field[0] & flag) != 0; };
+  // The flags, two clock references and the splice countdown; then private data and the extension.
+  size_t used_size = 1 + (has_flag(0x10) ? 6 : 0) + (has_flag(0x08) ? 6 : 0) + (has_flag(0x04) ? 1 : 0);
+  for (const uint8_t flag : {0x02, 0x01}) {
+    if (has_flag(flag) && used_size < field.size()) used_size += 1 + field[used_size];
+  }
+  return field.size() > used_size;
+}
+
+bool has_discontinuity_indicator(const uint8_t* header) {
+  return ts_has_adaptation(header) && ts_get_adaptation(header) != 0 && tsaf_has_discontinuity(header);
 }
 
 }  // namespace
 
+TransportStreamParser::TransportStreamParser(MediaFrameHandler on_frame)
+    : on_frame_(std::move(on_frame)),
+      splitter_({.on_packet = [this](ByteSpan packet) { parse_packet(packet); },
+                 .on_sync_loss = [this] { handle_sync_loss(); }}) {}
+
 void TransportStreamParser::add_input(ByteSpan input) {
-  if (!partial_packet_.empty()) input = as_bytes(partial_packet_.append(as_text(input)));
-  for (; input.size() >= TS_SIZE; input = input.subspan(TS_SIZE)) parse_packet(input.first(TS_SIZE));
-  partial_packet_ = std::string(as_text(input));
+  ++inputs_since_video_;
+  splitter_.add_input(input);
+  datagram_size_ = std::gcd(datagram_size_, input.size());
 }
 
 void TransportStreamParser::finish_stream() {
-  if (streams_.video.is_last_packet_padded) parse_pes_packet(Source::video);
+  if (streams_.video.has_end_stuffing()) parse_pes_packet(Source::video);
 }
 
 void TransportStreamParser::handle_tick() {
+  ++ticks_since_video_;
   // One picture in 184 fills its last packet.
-  if (++ticks_since_video_ == (streams_.video.is_last_packet_padded ? 2 : 10))
-    parse_pes_packet(Source::video);
+  if (streams_.video.has_end_stuffing() ? ticks_since_video_ >= 2
+                                        : ticks_since_video_ >= 10 && is_sender_drained())
+    close_video_packet();
+}
+
+// A multiplexer that sends only full datagrams keeps the end of each picture until the next one.
+bool TransportStreamParser::is_sender_drained() const {
+  if (inputs_since_video_ != 0) return true;
+  return (datagram_size_ <= TS_SIZE || is_from_ffmpeg_) && !has_truncated_video_ &&
+         !splitter_.has_partial_packet();
+}
+
+void TransportStreamParser::close_video_packet() {
+  if (streams_.video.pes_packet.empty()) return;
+  parse_pes_packet(Source::video);
+  is_video_closed_early_ = true;
+}
+
+bool TransportStreamParser::Continuity::is_duplicate(uint8_t new_counter, ByteSpan new_payload) const {
+  return counter == new_counter && payload == as_text(new_payload);
+}
+
+void TransportStreamParser::handle_sync_loss() {
+  has_packet_loss_ = true;
+  for (const Source source : all_sources) {
+    if (streams_[source].has_end_stuffing()) parse_pes_packet(source);
+    discard_damaged_data(source);
+  }
 }
 
 void TransportStreamParser::parse_packet(ByteSpan packet) {
   const uint8_t* header = packet.data();
-  if (!ts_validate(header)) {
-    throw MediaError(
-        fmt::format("not an MPEG transport stream: sync byte {:#04x}, expected 0x47", header[0]));
-  }
   const size_t header_size = TS_HEADER_SIZE + (ts_has_adaptation(header) ? 1 + ts_get_adaptation(header) : 0);
-  if (ts_get_transporterror(header) || !ts_has_payload(header) || header_size >= TS_SIZE) return;
-  const ByteSpan payload = packet.subspan(header_size);
+  if (ts_get_transporterror(header)) return;
   const uint16_t pid = ts_get_pid(header);
-
-  for (const Source source : all_sources) {
-    if (pid == streams_[source].pid) return assemble_pes_packet(source, packet, payload);
-  }
+  const Source source = pid == streams_.video.pid ? Source::video : Source::audio;
+  const bool is_media = pid == streams_[source].pid;
   Table& table = pid == PAT_PID ? program_association_ : program_map_;
-  if (pid != table.pid || !assemble_section(table, ts_get_unitstart(header), payload)) return;
+  is_from_ffmpeg_ |=
+      pid == service_description_pid && as_text(packet).find("FFmpeg") != std::string_view::npos;
+  if (!is_media && pid != table.pid) return;
+
+  Continuity& continuity = is_media ? streams_[source].continuity : table.continuity;
+  const ByteSpan payload =
+      packet.subspan(ts_has_payload(header) ? std::min<size_t>(header_size, TS_SIZE) : TS_SIZE);
+  const uint8_t counter = ts_get_cc(header);
+  if (continuity.is_duplicate(counter, payload)) return;
+  if (has_discontinuity_indicator(header)) continuity.counter.reset();
+  if (payload.empty()) return;
+  const bool has_jumped = continuity.counter && ts_check_discontinuity(counter, *continuity.counter);
+  continuity.counter = counter;
+  continuity.payload = as_text(payload);
+
+  if (is_media) {
+    if (has_jumped) handle_counter_jump(source, ts_get_unitstart(header));
+    return assemble_pes_packet(source, packet, payload);
+  }
+  if (!assemble_section(table, ts_get_unitstart(header), payload)) return;
   std::vector<uint8_t> section = std::exchange(table.section, {});
   section.resize(section_buffer_size);
   if (!psi_validate(section.data()) || !psi_get_current(section.data())) return;
@@ -170,22 +226,27 @@ void TransportStreamParser::parse_program_map(uint8_t* section) {
   }
 }
 
+void TransportStreamParser::handle_counter_jump(Source source, bool is_start) {
+  ElementaryStream& stream = streams_[source];
+  if (stream.has_end_stuffing()) parse_pes_packet(source);
+  // The counters restart where two streams were joined.
+  stream.has_counter_jump = is_start && stream.pes_packet.empty() && !stream.has_counter_jump;
+  has_packet_loss_ |= !stream.has_counter_jump;
+  discard_damaged_data(source);
+}
+
 void TransportStreamParser::assemble_pes_packet(Source source, ByteSpan packet, ByteSpan payload) {
   ElementaryStream& stream = streams_[source];
   const uint8_t* header = packet.data();
+  const bool is_continuation = !ts_get_unitstart(header);
   if (source == Source::video) {
     video_silence_.reset();
-    ticks_since_video_ = 0;
+    ticks_since_video_ = inputs_since_video_ = 0;
+    if (std::exchange(is_video_closed_early_, false) && is_continuation)
+      has_lost_video_ = has_packet_loss_ = has_truncated_video_ = true;
   }
-  const uint8_t counter = ts_get_cc(header);
-  const auto last_counter = std::exchange(stream.continuity_counter, counter);
-  const bool is_counter_reset =
-      ts_has_adaptation(header) && ts_get_adaptation(header) != 0 && tsaf_has_discontinuity(header);
-  // A repeated counter may be a duplicate packet or 15 lost ones; treating it as a loss is safe for both.
-  if (last_counter && !is_counter_reset && ts_check_discontinuity(counter, *last_counter)) {
-    has_packet_loss_ = true;
-    discard_damaged_data(source);
-  }
+  stream.has_inner_stuffing |= is_continuation && stream.is_last_packet_padded;
+  stream.is_last_packet_padded = has_stuffing(packet);
   if (ts_get_unitstart(header)) {
     parse_pes_packet(source);
   } else if (stream.pes_packet.empty()) {
@@ -193,7 +254,6 @@ void TransportStreamParser::assemble_pes_packet(Source source, ByteSpan packet, 
   }
   std::vector<uint8_t>& pes = stream.pes_packet;
   pes.insert(pes.end(), payload.begin(), payload.end());
-  stream.is_last_packet_padded = has_stuffing(header);
   if (pes.size() > max_payload_size) {
     throw MediaError(fmt::format("PES packet exceeds {} bytes", max_payload_size));
   }
@@ -207,6 +267,7 @@ void TransportStreamParser::assemble_pes_packet(Source source, ByteSpan packet, 
 
 void TransportStreamParser::discard_damaged_data(Source source) {
   streams_[source].pes_packet.clear();
+  streams_[source].is_last_packet_padded = false;
   if (source == Source::video) {
     has_lost_video_ = true;
   } else {
@@ -234,14 +295,15 @@ void TransportStreamParser::parse_pes_packet(Source source) {
   const uint64_t dts = has_dts ? pes_get_dts(header) : pts;
   const Ticks decode_ticks(timestamps_.unwrap(dts));
   const auto decode_time = floor<Duration>(decode_ticks);
+  const bool follows_counter_jump = streams_[source].has_counter_jump;
+  const Duration step = record_decode_time(source, decode_time);
   if (source == Source::audio) {
     // The last frame before a pause must not wait for the next one.
-    const Duration step = decode_time - std::exchange(last_audio_time_, decode_time);
     // The first step began before the last byte of video, and a jump of the clock proves nothing.
     video_silence_ =
         video_silence_ ? *video_silence_ + std::clamp(step, Duration{}, video_packet_timeout) : 0us;
-    if (video_silence_ >= video_packet_timeout * (streams_.video.is_last_packet_padded ? 1 : 3))
-      parse_pes_packet(Source::video);
+    if (video_silence_ >= video_packet_timeout * (streams_.video.has_end_stuffing() ? 1 : 3))
+      close_video_packet();
     return emit_audio_frames(payload, decode_time);
   }
 
@@ -253,10 +315,21 @@ void TransportStreamParser::parse_pes_packet(Source source) {
           : MediaFrame{.codec = codec, .is_recovery_point = true, .payload = Bytes::copy_from(payload)};
   if (!frame) return;
   frame->follows_loss |= std::exchange(has_lost_video_, false);
+  has_packet_loss_ |= follows_counter_jump && !frame->is_recovery_point;
   frame->decode_time = decode_time;
   const Ticks offset(TimestampUnwrapper::extend_sign(pts - dts, timestamp_bit_count));
   frame->composition_offset = floor<Duration>(decode_ticks + offset) - decode_time;
   on_frame_(std::move(*frame));
+}
+
+Duration TransportStreamParser::record_decode_time(Source source, Duration time) {
+  ElementaryStream& stream = streams_[source];
+  const Duration step = time - std::exchange(stream.last_time, time);
+  // Whole PES packets that were lost leave a gap in the timestamps.
+  if (std::exchange(stream.has_counter_jump, false) && step > stream.last_step * 3 / 2)
+    has_packet_loss_ = true;
+  stream.last_step = step;
+  return step;
 }
 
 // `time` belongs to the first frame that starts in `payload`.
