@@ -171,7 +171,8 @@ void RtmpSession::handle_command(ByteSpan body) {
 
 void RtmpSession::send_connect_result(double transaction_id) {
   send_control(RtmpMessageType::window_size, window_size, 4);
-  send_control(RtmpMessageType::set_peer_bandwidth, uint64_t{window_size} << 8 | dynamic_bandwidth_limit, 5);
+  send_control(RtmpMessageType::set_peer_bandwidth,
+               2 * max_acknowledgement_interval << 8 | dynamic_bandwidth_limit, 5);
   send_user_control(stream_begin_event, 0);
   send_message(RtmpMessageType::amf0_command,
                encode_result(transaction_id) +

@@ -33,8 +33,9 @@ class RtmpSession {
  private:
   enum class State : uint8_t { awaiting_hello, awaiting_hello_echo, connected, publishing, ended };
 
-  /// Well below the bandwidth limit that this server announces.
-  static constexpr uint64_t max_acknowledgement_interval = 1'000'000;
+  /// Half the bandwidth limit that this server announces. An encoder that has exited answers any message with
+  /// a reset, which discards its unsent data, so one that has set no window is hardly ever acknowledged.
+  static constexpr uint64_t max_acknowledgement_interval = 1'000'000'000;
 
   bool read_handshake(ByteSpan& input);
   void handle_message(const RtmpMessage& message);

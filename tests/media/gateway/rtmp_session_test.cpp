@@ -75,6 +75,14 @@ TEST(RtmpSessionTest, AnnouncesTheStreamAndAcknowledgesTheEncodersWindow) {
   EXPECT_EQ(recording.session.take_output(), "\2\0\0\0\0\0\4\3\0\0\0\0\0\0\x80\0"s);
 }
 
+TEST(RtmpSessionTest, EncoderWithoutAWindowIsNotAcknowledged) {
+  RecordingSession recording;
+  recording.session.take_output();
+  const std::string frame = encode_message(RtmpMessageType::video, 0, encode_keyframe_tag(1'000'000));
+  for (int index = 0; index < 6; ++index) recording.session.add_input(as_bytes(frame));
+  EXPECT_EQ(recording.session.take_output(), "");
+}
+
 TEST(RtmpSessionTest, TimestampsPass24And32Bits) {
   RecordingSession recording;
   for (const uint32_t time : {0xfffffeU, 0xffffffU, 0x1000020U, 0x80000000U, 0xfffffff0U, 0x10U}) {
