@@ -20,6 +20,11 @@ constexpr Duration repeat_margin = min_video_pause / 2;
 /// converter's start, this must stay below the 1 s after which a merger takes video for silent and rejects
 /// them.
 constexpr Duration first_pause_timeout = 750ms;
+/// All frames wait for a converter's first result. It decodes this many pixels in about 300 ms.
+constexpr int64_t max_blocking_replay_pixel_count = 60'000'000;
+/// After a longer pause, a merger may have logged a gap, and rejects repetitions for the time that has
+/// passed.
+constexpr Duration max_refilled_pause = 900ms;
 /// Below the interval of 60 frames/s, so that regular frames before a pause are no burst.
 constexpr Duration max_burst_step = 15ms;
 
@@ -85,10 +90,11 @@ void VideoRouter::start_group() {
   // Late video can pass again only from a keyframe after the repetitions.
   const bool needs_conversion =
       group_.is_irregular || decode_times_.back() <= catch_up_time_ || is_too_large() || is_too_fast();
-  if (state_ < State::warming_up || !(needs_conversion || is_group_too_long())) {
+  const bool can_skip_replay = is_in_long_replay() && group_.is_irregular;
+  if (state_ < State::warming_up || can_skip_replay || !(needs_conversion || is_group_too_long())) {
     // The last picture before a pause is in the group that ends here.
-    if (state_ == State::passing && group_.is_irregular) start_converter();
-    if (state_ != State::warming_up || !group_.is_irregular) {
+    if (state_ == State::passing && group_.is_irregular && !is_replay_long()) start_converter();
+    if (state_ != State::warming_up || !group_.is_irregular || is_in_long_replay()) {
       reset_decoder();
       state_ = State::passing;
       needs_keyframe_ = false;
@@ -107,10 +113,12 @@ void VideoRouter::choose_state(const MediaFrame& frame) {
   const bool is_overdue = !is_reordered && (group_.frame_count > group_limit_factor * max_group_frame_count ||
                                             group_.size > group_limit_factor * max_group_size);
   const bool can_pass = !is_start && !is_too_large() && !is_overdue;
-  const bool is_urgent = !can_pass || group_.is_irregular || needs_keyframe_;
-  if (state_ != State::warming_up && (is_urgent || must_drop_frames() || is_group_too_long()))
+  const bool is_required = !can_pass || needs_keyframe_;
+  if (state_ != State::warming_up &&
+      (is_required || group_.is_irregular || must_drop_frames() || is_group_too_long()))
     start_converter();
   if (state_ == State::warming_up) {
+    const bool is_urgent = is_required || (group_.is_irregular && !has_long_replay_);
     if (is_urgent || (!is_reordered && handlers_.has_converter_caught_up())) state_ = State::converting;
   } else if (codec_ != Codec::h264) {
     throw MediaError("this ingest has no capacity to convert the video codec: send H.264");
@@ -125,9 +133,13 @@ void VideoRouter::advance_time(Duration time) {
   if (time - decode_times_.back() <= timeout || time - repeat_margin - repeat_interval < repeat_end_time_)
     return;
   if (state_ == State::passing && !start_converter()) return;
-  state_ = State::converting;
   group_.is_irregular = true;
-  repeat_end_time_ = time - repeat_margin;
+  if (is_in_long_replay()) return;
+  const bool skips_pause =
+      state_ == State::warming_up && has_long_replay_ && time - decode_times_.back() > max_refilled_pause;
+  if (skips_pause) passed_time_ = std::max(passed_time_, std::optional(time - repeat_interval));
+  state_ = State::converting;
+  repeat_end_time_ = skips_pause ? time : time - repeat_margin;
   send_request({.video = {.repeat_end_time = repeat_end_time_}});
 }
 
@@ -151,6 +163,7 @@ bool VideoRouter::start_converter(State state) {
   lacks_capacity_ = !handlers_.start_converter();
   if (lacks_capacity_) return false;
   state_ = state;
+  has_long_replay_ = is_replay_long();
   for (MediaFrame& frame : std::exchange(group_.history, {})) send_request({.frame = std::move(frame)});
   return true;
 }
@@ -189,6 +202,15 @@ const char* VideoRouter::explain_missing_picture() const {
   if (state_ == State::awaiting_recovery_point)
     return "the video has had no keyframe or recovery point with its parameter sets";
   return "the video cannot be decoded";
+}
+
+bool VideoRouter::is_replay_long() const {
+  return std::ssize(group_.history) * get_source_format().picture_size.get_pixel_count() >
+         max_blocking_replay_pixel_count;
+}
+
+bool VideoRouter::is_in_long_replay() const {
+  return state_ == State::warming_up && has_long_replay_ && !handlers_.has_converter_caught_up();
 }
 
 bool VideoRouter::is_too_large() const {

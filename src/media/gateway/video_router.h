@@ -82,6 +82,10 @@ class VideoRouter {
   void send_request(ConversionRequest request);
   /// The source's timestamps have had a pause, or it has sent only one frame.
   bool is_sparse() const { return has_paused_ || decode_times_.size() == 1; }
+  /// Waiting for a converter to decode the group so far would stall the audio too. A pause then stays a gap
+  /// until it has caught up.
+  bool is_replay_long() const;
+  bool is_in_long_replay() const;
   bool is_too_large() const;
   bool is_too_fast() const;
   bool must_drop_frames() const;
@@ -102,6 +106,8 @@ class VideoRouter {
   std::optional<Duration> repeat_end_time_;
   /// By this time, late video has passed the repetitions.
   Duration catch_up_time_ = Duration::min();
+  /// Of the latest converter.
+  bool has_long_replay_ = false;
   bool needs_keyframe_ = false;
   /// Since a loss, until the next recovery point.
   bool lacks_references_ = false;

@@ -68,6 +68,18 @@ TEST_F(VideoRouterTest, PauseConvertsUntilAGroupHasHadNone) {
   EXPECT_EQ(run_events("__"), "(ddr") << "a source that has paused before gets a shorter timeout";
 }
 
+TEST_F(VideoRouterTest, NothingWaitsForTheReplayOfALargeGroup) {
+  picture_size = {1920, 1080};
+  const std::string group = 'K' + std::string(99, '.');
+  const std::string replay = '(' + std::string(100, 'd');
+  run_events(group);
+  EXPECT_EQ(run_events("_____.K"), replay + "dp)p");
+  run_events(group.substr(1));
+  EXPECT_EQ(run_events("_____"), replay);
+  has_caught_up = true;
+  EXPECT_EQ(run_events("_."), "rc");
+}
+
 TEST_F(VideoRouterTest, PauseWithoutCapacityLosesNoFrame) {
   has_capacity = false;
   EXPECT_EQ(run_events("K.___.___K."), "ppppp");
