@@ -141,6 +141,16 @@ std::function<std::optional<std::string>(std::string_view, std::string_view)> ma
   };
 }
 
+std::function<std::string(std::string_view, std::string_view)> make_token_renewal(const NodeFlags& flags) {
+  if (flags.credentials_directory.empty()) return nullptr;
+  return [signer = std::make_shared<ReloadingSigner>(Credentials(flags.credentials_directory),
+                                                     TokenScope::publish)](std::string_view channel,
+                                                                           std::string_view token) {
+    return signer->get_signer()->renew_token(channel, token,
+                                             floor<std::chrono::seconds>(std::chrono::system_clock::now()));
+  };
+}
+
 void hide_secrets(const NodeFlags& flags, const Config& config, Role role) {
   // Without credentials, any local process can read a channel through the peer ports.
   if (flags.credentials_directory.empty() || (role != Role::ingest && !is_processor(role))) return;

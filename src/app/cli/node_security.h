@@ -31,6 +31,10 @@ std::function<TokenVerdict(const SessionScope&, std::string_view)> make_session_
 std::function<std::optional<std::string>(std::string_view channel, std::string_view content)>
 make_token_completion(const NodeFlags& flags);
 
+/// Returns TokenSigner::renew_token for publish tokens, or null without credentials.
+std::function<std::string(std::string_view channel, std::string_view token)> make_token_renewal(
+    const NodeFlags& flags);
+
 /// If the node has credentials, hides its keys and data from the programs that it starts, or throws.
 void hide_secrets(const NodeFlags& flags, const Config& config, Role role);
 

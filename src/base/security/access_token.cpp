@@ -26,6 +26,10 @@ constexpr size_t base64_signature_size = 43;
 constexpr double max_time_s = 1e12;
 /// How far an issuer's clock may be ahead.
 constexpr double max_clock_skew_s = 60;
+/// A renewed token is "<token>~<expiry>.<signature>". No token contains the separator.
+constexpr char renewal_separator = '~';
+/// Exceeds the clock skew between ingests.
+constexpr std::chrono::seconds renewal_lifetime = 5min;
 constexpr const char* own_audience = "tracksplit";
 constexpr std::string_view scope_names[] = {"publish", "playback", "admin"};
 constexpr std::string_view token_characters =
@@ -80,6 +84,10 @@ std::string sign_session(const TokenParts& token, const SessionScope& scope) {
   return sign_message(token, token.signature,
                       fmt::format("{}/{}/{}", to_integer(scope.incarnation),
                                   token.is_jwt() ? "" : scope.client_host, scope.channel));
+}
+
+std::string sign_renewal(std::string_view token, std::string_view expiry, const TokenKey& key) {
+  return sign_message({}, key.secret, fmt::format("renewal:{}:{}", expiry, token));
 }
 
 bool has_signature(const TokenParts& parts, std::string_view expected) {
@@ -192,6 +200,34 @@ std::string TokenSigner::issue_token(std::string_view channel, std::optional<Tim
 }
 
 TokenVerdict TokenSigner::check_token(std::string_view channel, std::string_view token, Time now) const {
+  const size_t separator_index = token.find(renewal_separator);
+  if (separator_index == std::string_view::npos) return evaluate_token(channel, token, now, false);
+  const std::string_view original = token.substr(0, separator_index);
+  const std::optional<TokenParts> renewal = split_token(token.substr(separator_index + 1));
+  int64_t expiry_s = 0;
+  if (renewal && !renewal->is_jwt())
+    std::from_chars(renewal->content.begin(), renewal->content.end(), expiry_s);
+  if (expiry_s > now.time_since_epoch().count()) {
+    TokenVerdict verdict = evaluate_token(channel, original, now, true);
+    const auto key = std::ranges::find(keys_, verdict.key_id, &TokenKey::id);
+    if (key != keys_.end() && has_signature(*renewal, sign_renewal(original, renewal->content, *key)))
+      return verdict;
+  }
+  return evaluate_token(channel, token, now, false);
+}
+
+std::string TokenSigner::renew_token(std::string_view channel, std::string_view token, Time now) const {
+  // An ingest of an earlier release accepts only the token itself.
+  const bool is_expiring =
+      evaluate_token(channel, token, now + renewal_lifetime / 5, false).refusal.has_value();
+  const auto key = std::ranges::find(keys_, evaluate_token(channel, token, now, true).key_id, &TokenKey::id);
+  if (!is_expiring || key == keys_.end()) return std::string(token);
+  const std::string expiry = std::to_string((now + renewal_lifetime).time_since_epoch().count());
+  return fmt::format("{}{}{}.{}", token, renewal_separator, expiry, sign_renewal(token, expiry, *key));
+}
+
+TokenVerdict TokenSigner::evaluate_token(std::string_view channel, std::string_view token, Time now,
+                                         bool ignores_expiry) const {
   const std::string_view scope_name = scope_names[to_integer(scope_)];
   const auto refuse_token = [&](std::string_view problem) {
     return TokenVerdict{.refusal = fmt::format("the {} token {}", scope_name, problem)};
@@ -214,7 +250,7 @@ TokenVerdict TokenSigner::check_token(std::string_view channel, std::string_view
       int64_t expiry_s = 0;
       const auto result = std::from_chars(parts->content.begin(), parts->content.end(), expiry_s);
       if (result.ec != std::errc() || result.ptr != parts->content.end()) return refuse_token(mismatch);
-      check_lifetime(0, expiry_s == 0 ? max_time_s : expiry_s, now_s);
+      check_lifetime(0, expiry_s == 0 || ignores_expiry ? max_time_s : expiry_s, now_s);
       return verdict;
     }
     const json header = remove_null_members(decode_header(*parts));
@@ -228,7 +264,8 @@ TokenVerdict TokenSigner::check_token(std::string_view channel, std::string_view
     if (header.contains("crit")) return refuse_token("has a crit header, but no extension is supported");
     if (!is_for_own_audience(claims))
       return refuse_token(fmt::format("has an aud claim without {:?}", std::string_view(own_audience)));
-    check_lifetime(read_claim<double>(claims, "nbf"), read_claim(claims, "exp", max_time_s), now_s);
+    check_lifetime(read_claim<double>(claims, "nbf"),
+                   ignores_expiry ? max_time_s : read_claim(claims, "exp", max_time_s), now_s);
     verdict.is_for_all_channels = subject == any_channel;
     verdict.grant = read_grant(claims);
     return verdict;

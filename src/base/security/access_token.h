@@ -46,6 +46,10 @@ class TokenSigner {
   std::string issue_token(std::string_view channel, std::optional<Time> expiry = {},
                           const PublishGrant& grant = {}) const;
   TokenVerdict check_token(std::string_view channel, std::string_view token, Time now) const;
+  /// For a connection that presented `token` before its expiry, and is still open. Returns what check_token
+  /// accepts in its place for a few minutes, with the same verdict: the token itself unless it has expired.
+  /// The result must not reach the token's holder.
+  std::string renew_token(std::string_view channel, std::string_view token, Time now) const;
   /// Returns the verdict on the token from which `session_token` was derived.
   TokenVerdict check_session_token(const SessionScope& scope, std::string_view session_token, Time now) const;
 
@@ -54,6 +58,9 @@ class TokenSigner {
   std::optional<std::string> compute_signature(std::string_view channel, std::string_view content) const;
 
  private:
+  TokenVerdict evaluate_token(std::string_view channel, std::string_view token, Time now,
+                              bool ignores_expiry) const;
+
   TokenScope scope_;
   std::vector<TokenKey> keys_;
 };

@@ -41,6 +41,24 @@ TEST(AccessTokenTest, ShortFormFollowsTheDocumentedRecipeAndGrantsNothing) {
   EXPECT_EQ(signer.compute_signature("news", "2000"), token.substr(5));
 }
 
+TEST(AccessTokenTest, RenewalReplacesAnExpiredTokenBriefly) {
+  const std::string token = signer.issue_token("news", now + 1h, {.max_kbps = {900, 64}});
+  EXPECT_EQ(signer.renew_token("news", token, now), token);
+  const TokenSigner::Time later = now + 24h;
+  const std::string renewed = signer.renew_token("news", token, later);
+  const TokenVerdict verdict = signer.check_token("news", renewed, later + 1min);
+  EXPECT_EQ(verdict.refusal, std::nullopt);
+  EXPECT_EQ(verdict.token_id, get_revocation_id(token));
+  EXPECT_EQ(verdict.grant.max_kbps.video, 900);
+
+  EXPECT_NE(get_refusal(renewed, "news", later + 5min), "");
+  EXPECT_NE(get_refusal(renewed, "sport", later), "");
+  const std::string suffix = renewed.substr(token.size());
+  EXPECT_NE(get_refusal(signer.issue_token("news", now) + suffix, "news", later), "");
+  EXPECT_NE(get_refusal(token + "~9" + suffix.substr(1), "news", later), "");
+  EXPECT_EQ(signer.renew_token("sport", token, later), token);
+}
+
 TEST(AccessTokenTest, IsValidOnlyForItsScopeChannelKeyAndLifetime) {
   const std::string token = signer.issue_token("news", now + 1s);
   EXPECT_EQ(get_refusal(token), "");
