@@ -90,7 +90,9 @@ class Publisher::Impl {
     if (options_.is_backup) server.send(PublishAsBackup{});
     if (is_continuation_) server.send(PublishAsContinuation{});
     server.send(PublishRequest{.channel = options_.channel.to_client_format(),
-                               .token = options_.token,
+                               .token = options_.renew_token
+                                            ? options_.renew_token(options_.channel.name, options_.token)
+                                            : options_.token,
                                .session = session_,
                                .lost_incarnation = lost_incarnation_});
   }

@@ -14,6 +14,8 @@ struct PublisherOptions {
   size_t max_buffered_size = 64 * 1024 * 1024;
   /// Waits while another publisher is sending units, instead of taking the channel over.
   bool is_backup = false;
+  /// If set, returns what each connection presents in place of `token`.
+  std::function<std::string(std::string_view channel, std::string_view token)> renew_token;
 };
 
 enum class UnitOutcome : uint8_t {

@@ -29,6 +29,7 @@ class StageProgram {
 
   /// A non-blocking socket whose peer is the standard input and output of the program.
   int get_socket() const { return socket_.get(); }
+  pid_t get_process_id() const { return process_id_; }
   /// Returns a phrase such as "exited with status 1", for a program that has closed its output.
   std::string describe_exit() const;
 

@@ -77,19 +77,20 @@ void update_reservation(Directory& directory, const IngestOptions& options,
                         ChannelId incarnation, const ReservationHandler& on_result) {
   const std::optional<TokenVerdict> verdict =
       options.node.evaluate_token(request.channel.name, request.token);
-  if (const auto refusal =
-          PublisherAccess(directory, options.publish_policy).authorize_request(request, verdict))
+  PublisherAccess access(directory, options.publish_policy);
+  if (const auto refusal = access.authorize_request(request, verdict))
     return on_result({.refusal = refusal->message});
   const uint32_t limit = find_max_megapixels_per_second(request.channel, pipelines);
   const auto report_reservation = [&directory, name = request.channel.name, limit,
-                                   on_result](const auto&...) {
+                                   max_kbps = access.get_max_kbps(), on_result](const auto&...) {
     const ChannelEntry* entry = directory.find_channel_by_name(name);
     const bool is_live = entry != nullptr && entry->state == ChannelState::live && entry->config;
-    if (!is_live) return on_result({.max_megapixels_per_second = limit});
+    if (!is_live) return on_result({.max_megapixels_per_second = limit, .max_kbps = max_kbps});
     // The pipeline may have been edited since the broadcast started.
     const std::vector<VideoCostModel>& models = entry->config->video_cost_models;
     on_result({.reserved = entry->config->request,
-               .max_megapixels_per_second = models.empty() ? limit : find_lowest_pixel_rate_limit(models)});
+               .max_megapixels_per_second = models.empty() ? limit : find_lowest_pixel_rate_limit(models),
+               .max_kbps = max_kbps});
   };
   if (incarnation == ChannelId::none) return report_reservation();
   directory.raise_reservation(incarnation, request.channel, report_reservation);
@@ -102,6 +103,7 @@ MediaGatewayOptions make_gateway_options(NodeRunner& runner, const IngestFlags& 
   gateway.loop.tls = make_gateway_tls_context(runner);
   gateway.check_token = std::bind_front(&NodeOptions::find_token_refusal, ingest.node);
   gateway.compute_token_signature = make_token_completion(flags.node);
+  gateway.renew_token = make_token_renewal(flags.node);
   gateway.update_reservation = [&runner, &ingest](const auto&... arguments) {
     runner.get_loop().post([&runner, &ingest, arguments...] {
       update_reservation(runner.get_directory(), ingest, runner.get_config().policy.pipelines, arguments...);

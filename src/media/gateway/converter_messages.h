@@ -1,6 +1,8 @@
 #pragma once
 
 // Between the gateway and the program tracksplit-converter, which answers each request with one result.
+// During an upgrade, a running ingest starts the newly installed converter, so these messages and MediaFrame
+// gain fields only as docs/internals/formats.md describes.
 
 #include "base/wire/frame.h"
 #include "media/gateway/media_frame.h"
@@ -33,6 +35,7 @@ struct VideoConversion {
 /// All requests to one process have the same source.
 struct ConversionRequest {
   static constexpr MessageType type = 1;
+  static constexpr size_t base_field_count = 5;
   Source source = Source::video;
   std::optional<MediaFrame> frame;
   VideoConversion video;
@@ -41,7 +44,26 @@ struct ConversionRequest {
   std::optional<Duration> audio_splice_time;
   /// Asks for all that the codecs hold back.
   bool is_last = false;
+  /// Zero is unlimited.
+  uint32_t max_audio_kbps = 0;
 };
+
+/// Also reads the layout of version 0.2.0. Throws ProtocolError.
+inline ConversionRequest decode_conversion_request(const Bytes& body) {
+  struct RequestWithoutSplice {
+    Source source = Source::video;
+    std::optional<MediaFrame> frame;
+    VideoConversion video;
+    bool is_last = false;
+  };
+  try {
+    return decode<ConversionRequest>(body);
+  } catch (const ProtocolError&) {
+    const auto request = decode<RequestWithoutSplice>(body);
+    return {
+        .source = request.source, .frame = request.frame, .video = request.video, .is_last = request.is_last};
+  }
+}
 
 struct ConversionResult {
   static constexpr MessageType type = 2;

@@ -2,9 +2,36 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "base/net/poller.h"
 
 namespace tracksplit {
+namespace {
+
+/// For a process that neither runs nor waits for a core or a disk.
+constexpr Duration idle_timeout = 600ms;
+/// For a process in any state.
+constexpr Duration answer_timeout = 30s;
+/// One request may cost this much CPU time, plus that of `max_request_span` of media.
+constexpr Duration min_request_cpu_time = 1s;
+constexpr Duration max_request_span = 20s;
+
+Duration read_cpu_time(pid_t process_id) {
+  clockid_t clock{};
+  timespec time{};
+  if (clock_getcpuclockid(process_id, &clock) != 0 || clock_gettime(clock, &time) != 0) return 0us;
+  return floor<Duration>(time.tv_sec * 1s + time.tv_nsec * 1ns);
+}
+
+/// The state follows the parenthesized name in /proc/PID/stat.
+bool is_runnable_or_reading(pid_t process_id) {
+  std::string status;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process_id)), status);
+  return status.find(") R ") != std::string::npos || status.find(") D ") != std::string::npos;
+}
+
+}  // namespace
 
 ConverterProcess::ConverterProcess(ConverterPool& pool, std::function<void()> on_change)
     : pool_(pool), on_change_(std::move(on_change)) {
@@ -49,13 +76,33 @@ std::optional<ConversionResult> ConverterProcess::take_result() {
   return result;
 }
 
+// A converter that is only starved of CPU time is left alone: its successor would be no faster.
+void ConverterProcess::check_progress(Instant now) {
+  if (failure_ || unanswered_count_ == 0) return;
+  const pid_t process_id = program_->get_process_id();
+  const Duration cpu_time = read_cpu_time(process_id);
+  if (!wait_) wait_ = Wait{now, cpu_time, now, cpu_time};
+  if (std::exchange(wait_->last_cpu_time, cpu_time) != cpu_time || is_runnable_or_reading(process_id))
+    wait_->last_activity_time = now;
+  // The first request includes the start of the program.
+  const bool is_spinning =
+      has_answered_ && cpu_time - wait_->start_cpu_time > min_request_cpu_time + max_request_span * cores_;
+  if (is_spinning || now - wait_->last_activity_time >= idle_timeout ||
+      now - wait_->start_time >= answer_timeout)
+    record_failure(fmt::format("has not answered for {} ms", (now - wait_->start_time) / 1ms));
+}
+
+void ConverterProcess::record_failure(std::string_view cause) {
+  failure_ = fmt::format("{} {}", converter_program_name, cause);
+  pool_.launcher.get_poller().remove(program_->get_socket());
+}
+
 void ConverterProcess::handle_events() {
   flush_requests();
   try {
     read_results();
   } catch (const ProtocolError& error) {
-    failure_ = fmt::format("{} {}", converter_program_name, error.what());
-    pool_.launcher.get_poller().remove(program_->get_socket());
+    record_failure(error.what());
   }
   const std::function<void()> on_change = on_change_;
   on_change();
@@ -66,6 +113,8 @@ void ConverterProcess::read_results() {
   const ssize_t size = recv(program_->get_socket(), buffer.data(), buffer.size(), 0);
   if (size < 0 && (errno == EAGAIN || errno == EINTR)) return;
   if (size <= 0) throw ProtocolError(program_->describe_exit());
+  wait_.reset();
+  has_answered_ = true;
   splitter_.add_input(Bytes::copy_from(ByteSpan(buffer).first(size)));
   while (const std::optional<Frame> frame = splitter_.take_frame(max_queued_media_size)) {
     if (unanswered_count_ == 0) throw ProtocolError("sent a result without a request");

@@ -32,12 +32,23 @@ class ConverterProcess {
   /// Drops the results of the requests so far.
   void discard_results();
   std::optional<ConversionResult> take_result();
+  /// Declares a process that hangs failed. Must be called periodically, with the observed time.
+  void check_progress(Instant now);
 
   size_t get_unanswered_count() const { return unanswered_count_; }
   /// Why no further result will come.
   const std::optional<std::string>& get_failure() const { return failure_; }
 
  private:
+  /// For the next output of the process.
+  struct Wait {
+    Instant start_time;
+    Duration start_cpu_time{};
+    Instant last_activity_time;
+    Duration last_cpu_time{};
+  };
+
+  void record_failure(std::string_view cause);
   void handle_events();
   void read_results();
   void flush_requests();
@@ -51,6 +62,8 @@ class ConverterProcess {
   std::deque<ConversionResult> results_;
   size_t unanswered_count_ = 0;
   size_t discarded_count_ = 0;
+  std::optional<Wait> wait_;
+  bool has_answered_ = false;
   std::optional<std::string> failure_;
 };
 

@@ -27,13 +27,15 @@ EncoderConnection::~EncoderConnection() {
 void EncoderConnection::handle_tick() {
   if (publisher_) publisher_->handle_tick();
   if (is_stream_closed_) return;
-  const Duration timeout = publisher_ && publisher_->has_only_video() ? still_picture_timeout : frame_timeout;
+  const bool is_slide_show = publisher_ && (publisher_->has_only_video() || awaits_end_of_slide());
+  const Duration timeout = is_slide_show ? still_picture_timeout : frame_timeout;
   if (publisher_ && publisher_->get_refusal()) {
     refuse_stream(*publisher_->get_refusal());
   } else if (context_.loop.get_observed_time() - last_frame_time_ >= timeout) {
     const std::string cause = context_.loop.now() < loss_expiry_ ? "; the encoder " + loss_description_ : "";
     refuse_stream(fmt::format("received no video or audio frame for {} s{}", timeout / 1s, cause));
   } else if (publisher_) {
+    if (const char* loss = publisher_->take_loss()) report_loss(loss);
     update_warning();
     if (publisher_->is_publishing())
       context_.addresses.set_address(publisher_->get_channel_name(), remote_address_);
@@ -90,6 +92,7 @@ void EncoderConnection::start_stream(PublisherOptions options) {
     }
   }
   context_.problems.set_problem(options.channel.name, "", context_.loop.now());
+  options.renew_token = context_.options.renew_token;
   options.addresses = {context_.options.ingest_address};
   publisher_.emplace(context_, std::move(options), [this] { announce_start(); });
 }

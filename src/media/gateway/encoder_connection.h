@@ -33,6 +33,8 @@ class EncoderConnection {
   bool is_stream_closed() const { return is_stream_closed_; }
 
   virtual void disconnect_encoder(const std::string& reason) = 0;
+  /// A stream without audio has sent the start of a picture, whose end may come only with the next one.
+  virtual bool awaits_end_of_slide() const { return false; }
   virtual void announce_start() {}
   virtual void send_warning(const std::string& /*text*/) {}
 

@@ -16,6 +16,8 @@ struct ReservationStatus {
   std::optional<std::string> refusal;
   /// What the video stages of the requested pipeline can process. Zero is unlimited.
   uint32_t max_megapixels_per_second = 0;
+  /// What the token allows.
+  PerSource<uint32_t> max_kbps{UINT32_MAX, UINT32_MAX};
 };
 using ReservationHandler = std::function<void(const ReservationStatus&)>;
 /// Raises the reservation of `incarnation` to `request`, unless that is ChannelId::none, and then calls
@@ -47,6 +49,8 @@ struct MediaGatewayOptions {
   TokenFunction check_token;
   /// Takes a token without its signature.
   TokenFunction compute_token_signature;
+  /// Returns what the gateway presents for a connected encoder, whose token may have expired since.
+  std::function<std::string(std::string_view channel, std::string_view token)> renew_token;
   /// Refuses SRT callers whose stream id, which is never encrypted, holds a complete token.
   bool requires_srt_encryption = false;
   /// For SRT callers without a token. Empty means no encryption.

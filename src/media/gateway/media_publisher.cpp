@@ -14,8 +14,9 @@ constexpr size_t max_queued_frame_count = 1 << 16;
 /// Over twice the time after which a silent session loses its channel.
 constexpr Duration takeover_timeout = 1500ms;
 constexpr Duration missing_picture_timeout = 3s;
-/// How long a closed connection's units may wait for the cluster.
-constexpr Duration finish_timeout = 30s;
+/// How long a closed connection waits for its first acceptance. It bounds the memory of an encoder that keeps
+/// reconnecting during an outage. An accepted session waits until the cluster acknowledges or refuses it.
+constexpr Duration acceptance_timeout = 10min;
 
 }  // namespace
 
@@ -32,15 +33,13 @@ MediaPublisher::MediaPublisher(GatewayContext& context, PublisherOptions options
     : context_(context),
       options_(std::move(options)),
       on_authorized_(std::move(on_authorized)),
-      normalizer_(context.converters, options_.channel.rates.video.kbps,
+      normalizer_(context.converters,
                   {.on_frame = [this](MediaFrame frame) { handle_normalized_frame(std::move(frame)); },
                    .on_ready = [this] { run_step(); }}),
       reservation_(context, {.channel = options_.channel, .token = options_.token}, normalizer_.get_video(),
                    [this] { run_step(); }),
       builder_([this](Unit unit) {
-        if (state_ == State::discarding || publisher_->publish(std::move(unit)) || refusal_) return;
-        refusal_ = fmt::format("{} bytes are waiting for the cluster's acknowledgement",
-                               publisher_->get_buffered_size());
+        if (state_ != State::discarding) publish_unit(std::move(unit));
       }),
       last_picture_time_(context.loop.get_observed_time()),
       last_video_input_time_(last_picture_time_) {}
@@ -52,17 +51,17 @@ void MediaPublisher::add_frame(MediaFrame frame) {
 }
 
 void MediaPublisher::handle_tick() {
-  const Instant now = context_.loop.now();
+  const Instant now = context_.loop.get_observed_time();
   if (state_ == State::waiting && now - wait_start_time_ >= takeover_timeout) {
     spdlog::info("encoder waits as a backup: channel={:?}", get_channel_name());
     state_ = State::discarding;
     output_ = {};
   }
-  run_step([&] { normalizer_.handle_tick(now); });
+  run_step([&] { normalizer_.handle_tick(context_.loop.now(), now); });
 }
 
 void MediaPublisher::close(Duration reconnect_timeout) {
-  end_time_ = context_.loop.now() + reconnect_timeout;
+  end_time_ = context_.loop.get_observed_time() + reconnect_timeout;
   run_step();
 }
 
@@ -71,6 +70,14 @@ std::string MediaPublisher::explain_missing_picture() {
   if (now - last_picture_time_ < missing_picture_timeout) return "";
   if (now - last_video_input_time_ >= missing_picture_timeout) return "the encoder sends no video";
   return normalizer_.get_video().explain_missing_picture();
+}
+
+const char* MediaPublisher::take_loss() {
+  if (normalizer_.take_converter_restart())
+    return "has lost frames because its converter failed and was restarted";
+  if (std::exchange(has_rejected_video_, false))
+    return "sends video that is too late for the output, which skips it up to the next keyframe";
+  return nullptr;
 }
 
 std::optional<RefusalCause> MediaPublisher::classify_refusal() const {
@@ -93,9 +100,10 @@ void MediaPublisher::run_step(const std::function<void()>& action) {
 void MediaPublisher::process_frames() {
   if (!reservation_.is_looked_up()) return;
   if (reservation_.get_refusal()) throw MediaError(*reservation_.get_refusal());
+  normalizer_.set_max_kbps(reservation_.get_kbps());
   if (on_authorized_) std::exchange(on_authorized_, nullptr)();
   for (MediaFrame& frame : std::exchange(input_, {}).frames) {
-    normalizer_.add_frame(std::move(frame), context_.loop.now());
+    normalizer_.add_frame(std::move(frame), context_.loop.now(), context_.loop.get_observed_time());
     // The limit that results from the measurement applies from the next frame on.
     if (state_ == State::measuring) normalizer_.emit_frames();
   }
@@ -136,8 +144,7 @@ void MediaPublisher::request_channel() {
       context_.loop, options_,
       Publisher::Handlers{
           .on_accepted = [this](ChannelId id, const std::string& address) { handle_acceptance(id, address); },
-          .on_outcome = [this](const Unit&, UnitOutcome outcome,
-                               auto) { lost_unit_count_ += outcome == UnitOutcome::acknowledged ? 0 : 1; },
+          .on_outcome = std::bind_front(&MediaPublisher::handle_outcome, this),
           .on_finished =
               [this](const std::optional<Error>& error) {
                 spdlog::info("encoder session finished: channel={:?} unacknowledged_unit_count={}",
@@ -151,7 +158,7 @@ void MediaPublisher::request_channel() {
                   run_step([this] { normalizer_.get_video().prepare_keyframe(); });
                 if (state_ != State::requesting) return;
                 state_ = State::waiting;
-                wait_start_time_ = context_.loop.now();
+                wait_start_time_ = context_.loop.get_observed_time();
               }});
 }
 
@@ -164,16 +171,39 @@ void MediaPublisher::handle_acceptance(ChannelId incarnation, const std::string&
   run_step();
 }
 
+void MediaPublisher::publish_unit(Unit unit) {
+  if (unit.source == Source::video && unit.has_flag(unit_flags::keyframe))
+    last_keyframe_time_ = unit.timestamp;
+  if (publisher_->publish(std::move(unit)) || refusal_) return;
+  refusal_ =
+      fmt::format("{} bytes are waiting for the cluster's acknowledgement", publisher_->get_buffered_size());
+}
+
+void MediaPublisher::handle_outcome(const Unit& unit, UnitOutcome outcome,
+                                    std::optional<RejectReason> reason) {
+  lost_unit_count_ += outcome == UnitOutcome::acknowledged ? 0 : 1;
+  if (unit.source != Source::video || reason != RejectReason::late) return;
+  has_rejected_video_ = true;
+  // The cluster rejects the rest of the group too.
+  if (last_keyframe_time_ && unit.timestamp >= *last_keyframe_time_) {
+    last_keyframe_time_.reset();
+    normalizer_.get_video().request_keyframe();
+  }
+}
+
 void MediaPublisher::advance_closing() {
-  const Instant now = context_.loop.now();
+  const Instant now = context_.loop.get_observed_time();
   const bool is_drained = refusal_ || (is_normalizer_finished_ && normalizer_.is_idle());
-  // A connection that carried only a few frames, or a disconnected backup, must not take a channel over.
-  if ((state_ == State::measuring && is_drained) || state_ == State::discarding) {
+  // A connection that carried only a few frames or was refused, or a disconnected backup, must not take a
+  // channel over.
+  if ((state_ == State::measuring && is_drained) || (state_ < State::publishing && refusal_) ||
+      state_ == State::discarding) {
     publisher_.reset();
     state_ = State::finished;
-  } else if (now >= *end_time_ + finish_timeout) {
+  } else if (state_ < State::publishing && now >= *end_time_ + acceptance_timeout) {
     spdlog::warn("abandoned encoder session: channel={:?} unacknowledged_size={}", get_channel_name(),
                  output_.size + (publisher_ ? publisher_->get_buffered_size() : 0));
+    publisher_.reset();
     state_ = State::finished;
   } else if (state_ == State::publishing && is_drained) {
     builder_.flush();

@@ -25,6 +25,8 @@ class MediaPublisher {
   const std::optional<std::string>& get_refusal() const { return refusal_; }
   /// Why the connection has produced no picture for a while, or an empty string.
   std::string explain_missing_picture();
+  /// Returns a phrase that follows "the encoder" if frames were lost since the previous call, or null.
+  const char* take_loss();
   /// Classifies a refusal at this time. Empty once an ingest has the request, and reports refusals itself.
   std::optional<RefusalCause> classify_refusal() const;
   bool has_only_video() const { return normalizer_.has_only_video(); }
@@ -58,6 +60,8 @@ class MediaPublisher {
   bool has_measured_video() const;
   void request_channel();
   void handle_acceptance(ChannelId incarnation, const std::string& address);
+  void publish_unit(Unit unit);
+  void handle_outcome(const Unit& unit, UnitOutcome outcome, std::optional<RejectReason> reason);
   void advance_closing();
 
   GatewayContext& context_;
@@ -74,11 +78,15 @@ class MediaPublisher {
   ChannelId incarnation_ = ChannelId::none;
   std::optional<std::string> refusal_;
   uint64_t lost_unit_count_ = 0;
+  /// Of the last published keyframe; empty while a new one is requested.
+  std::optional<SourceTime> last_keyframe_time_;
+  bool has_rejected_video_ = false;
   bool is_normalizer_finished_ = false;
   /// False for the frames whose measurement showed that the video must be scaled down.
   bool is_picture_reserved_ = true;
+  /// The times from here on are observed times.
   Instant wait_start_time_;
-  /// In observed time; the creation time before the first frame.
+  /// The creation time before the first frame.
   Instant last_picture_time_;
   Instant last_video_input_time_;
   /// When the channel ends; set by close.

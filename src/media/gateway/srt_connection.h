@@ -44,6 +44,7 @@ class SrtConnection final : public EncoderConnection {
     SocketAddress address;
     return server.get_peer_name(socket, address.storage) ? format_address(address) : "";
   }
+  bool awaits_end_of_slide() const override { return parser_.awaits_end_of_slide(); }
   void disconnect_encoder(const std::string&) override { server_.close_socket(socket_); }
 
   template <class Action>

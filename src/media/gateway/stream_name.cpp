@@ -17,7 +17,6 @@ namespace {
 constexpr size_t max_stream_name_size = 4096;
 constexpr size_t max_channel_name_size = 128;
 constexpr size_t max_identifier_size = 32;
-constexpr uint32_t default_video_kbps = 4500;
 /// Declared whether audio has arrived or not, because it may start at any time.
 constexpr SourceRate audio_rate{.unit_interval = 21333us, .kbps = 160};
 constexpr std::string_view access_control_prefix = "#!::";

@@ -4,6 +4,8 @@
 
 namespace tracksplit {
 
+inline constexpr uint32_t default_video_kbps = 4500;
+
 /// Parses an SRT stream id, or the result of join_rtmp_name, in any spelling that
 /// docs/integrating/encoders.md lists. Returns options without addresses and without a video frame interval.
 /// Throws MediaError, whose text quotes nothing of `text`: after a typing error, any part of it may hold the

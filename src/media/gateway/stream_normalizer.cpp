@@ -37,9 +37,8 @@ void check_payload_size(const MediaFrame& frame) {
 
 }  // namespace
 
-StreamNormalizer::StreamNormalizer(ConverterPool& pool, uint32_t video_kbps, Handlers handlers)
+StreamNormalizer::StreamNormalizer(ConverterPool& pool, Handlers handlers)
     : pool_(pool),
-      video_kbps_(video_kbps),
       handlers_(std::move(handlers)),
       timeline_([this](MediaFrame frame) { route_frame(std::move(frame)); }),
       video_(
@@ -50,16 +49,19 @@ StreamNormalizer::StreamNormalizer(ConverterPool& pool, uint32_t video_kbps, Han
                [this] { return converters_.video->get_unanswered_count() <= max_caught_up_request_count; }}) {
 }
 
-void StreamNormalizer::add_frame(MediaFrame frame, Instant now) {
+void StreamNormalizer::add_frame(MediaFrame frame, Instant now, Instant observed_time) {
   check_payload_size(frame);
   if (frame.composition_offset < min_composition_offset) frame.composition_offset = 0us;
-  last_arrival_times_[frame.source] = now;
+  last_arrival_times_[frame.source] = observed_time;
   timeline_.add_frame(std::move(frame), now);
 }
 
-void StreamNormalizer::handle_tick(Instant now) {
+void StreamNormalizer::handle_tick(Instant now, Instant observed_time) {
+  for (const std::weak_ptr<ConverterProcess>& running : running_converters_) {
+    if (const auto converter = running.lock()) converter->check_progress(observed_time);
+  }
   timeline_.emit_frames(now);
-  if (has_only_video()) video_.advance_time(last_video_time_ + (now - *last_arrival_times_.video));
+  if (has_only_video()) video_.advance_time(last_video_time_ + (observed_time - *last_arrival_times_.video));
 }
 
 void StreamNormalizer::finish_stream() {
@@ -126,7 +128,8 @@ bool StreamNormalizer::start_converter(Source source) {
 void StreamNormalizer::send_request(ConversionRequest request) {
   std::shared_ptr<ConverterProcess> converter = converters_[request.source];
   if (request.is_last) converters_[request.source].reset();
-  request.video.max_kbps = video_kbps_;
+  request.video.max_kbps = max_kbps_.video;
+  request.max_audio_kbps = max_kbps_.audio;
   converter->send_request(request);
   // Nothing waits for a converter that warms up.
   if (request.source == Source::video && !request.video.start_time) return converter->discard_results();
@@ -166,6 +169,7 @@ void StreamNormalizer::check_converters() {
     if (!converters_[source] || !converters_[source]->get_failure()) continue;
     const std::string failure = *converters_[source]->get_failure();
     if (++failure_count_ > max_failure_count) throw MediaError(failure);
+    has_restarted_converter_ = true;
     spdlog::warn("restarting a converter: cause={:?}", failure);
     source == Source::video ? video_.reset_decoder() : converters_.audio.reset();
   }

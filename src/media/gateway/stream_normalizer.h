@@ -18,16 +18,22 @@ class StreamNormalizer {
     std::function<void()> on_ready;
   };
 
-  StreamNormalizer(ConverterPool& pool, uint32_t video_kbps, Handlers handlers);
+  StreamNormalizer(ConverterPool& pool, Handlers handlers);
 
-  void add_frame(MediaFrame frame, Instant now);
-  void handle_tick(Instant now);
+  /// The bitrates of converted media. Must precede the first frame.
+  void set_max_kbps(PerSource<uint32_t> max_kbps) { max_kbps_ = max_kbps; }
+  /// `now` follows the encoder's clock. `observed_time` measures its silence, which a pause of this process
+  /// is not.
+  void add_frame(MediaFrame frame, Instant now, Instant observed_time);
+  void handle_tick(Instant now, Instant observed_time);
   /// Passes on the frames that are ready.
   void emit_frames();
   /// No frame follows.
   void finish_stream();
 
   VideoRouter& get_video() { return video_; }
+  /// Returns whether a converter has failed, and lost the frames that it held, since the previous call.
+  bool take_converter_restart() { return std::exchange(has_restarted_converter_, false); }
   bool is_idle() const { return entries_.empty(); }
   /// Only the local clock then shows that the stream goes on during a still picture.
   bool has_only_video() const;
@@ -51,7 +57,7 @@ class StreamNormalizer {
   double estimate_cores(Source source) const;
 
   ConverterPool& pool_;
-  uint32_t video_kbps_;
+  PerSource<uint32_t> max_kbps_;
   Handlers handlers_;
   Timeline timeline_;
   VideoRouter video_;
@@ -62,9 +68,11 @@ class StreamNormalizer {
   std::vector<std::weak_ptr<ConverterProcess>> running_converters_;
   std::deque<Entry> entries_;
   size_t queued_size_ = 0;
+  /// In observed time.
   PerSource<std::optional<Instant>> last_arrival_times_;
   Duration last_video_time_{};
   int failure_count_ = 0;
+  bool has_restarted_converter_ = false;
 };
 
 }  // namespace tracksplit

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "media/gateway/stream_name.h"
+
 namespace tracksplit {
 namespace {
 
@@ -13,7 +15,11 @@ constexpr Duration retry_interval = 10s;
 VideoReservation::VideoReservation(GatewayContext& context, PublishRequest request, VideoRouter& router,
                                    std::function<void()> on_change)
     : context_(context), request_(std::move(request)), router_(router), on_change_(std::move(on_change)) {
-  send_update(request_.channel, ChannelId::none);
+  // The token's limits may be below the default bitrates, and the lookup reports them.
+  ChannelRequest lookup = request_.channel;
+  lookup.rates.audio.kbps = 0;
+  if (lookup.rates.video.kbps == default_video_kbps) lookup.rates.video.kbps = 0;
+  send_update(lookup, ChannelId::none);
 }
 
 ChannelRequest VideoReservation::declare_video() {
@@ -53,12 +59,17 @@ ChannelRequest VideoReservation::make_request(const VideoFormat& format) const {
 
 void VideoReservation::send_update(const ChannelRequest& request, ChannelId incarnation) {
   is_updating_ = true;
+  const auto& renew_token = context_.options.renew_token;
   context_.update_reservation(
-      {.channel = request, .token = request_.token}, incarnation,
-      lifetime_.guard_callback([this](const ReservationStatus& status) {
+      {.channel = request, .token = renew_token ? renew_token(request.name, request_.token) : request_.token},
+      incarnation, lifetime_.guard_callback([this](const ReservationStatus& status) {
         is_updating_ = false;
         if (!std::exchange(is_looked_up_, true)) {
           refusal_ = status.refusal;
+          for (const Source source : all_sources) {
+            uint32_t& kbps = request_.channel.rates[source].kbps;
+            kbps = std::min(kbps, status.max_kbps[source]);
+          }
           max_megapixels_per_second_ = status.max_megapixels_per_second;
         }
         if (const auto& reserved = status.reserved; reserved && reserved->rates.video.is_present()) {

@@ -22,6 +22,10 @@ class VideoReservation {
   ChannelRequest declare_video();
   /// Asks for what the encoder sends now, if that is more. Requires declare_video.
   void raise_limit(ChannelId incarnation);
+  /// The requested bitrates, within the token's limits once the channel is looked up.
+  PerSource<uint32_t> get_kbps() const {
+    return {request_.channel.rates.video.kbps, request_.channel.rates.audio.kbps};
+  }
   Duration get_frame_interval() const { return limit_->frame_interval; }
 
   bool covers_picture(PictureSize size) const {

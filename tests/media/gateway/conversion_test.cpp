@@ -404,15 +404,15 @@ TEST_F(ConversionTest, TruncatedTagsAreNamedAndTheNextKeyframeIsPublished) {
   }
 }
 
-/// Kills the converters among the children of this process, and returns their number.
-int kill_converters() {
+/// Signals the converters among the children of this process, and returns their number.
+int kill_converters(int signal = SIGKILL) {
   int killed_count = 0;
   for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
     std::ifstream children(task.path() / "children");
     for (pid_t process_id = 0; children >> process_id;) {
       std::string name;
       std::ifstream(fmt::format("/proc/{}/comm", process_id)) >> name;
-      if (name.starts_with("tracksplit-conv") && kill(process_id, SIGKILL) == 0) ++killed_count;
+      if (name.starts_with("tracksplit-conv") && kill(process_id, signal) == 0) ++killed_count;
     }
   }
   return killed_count;
@@ -427,6 +427,36 @@ TEST_F(ConversionTest, StreamContinuesAfterItsConvertersCrash) {
   const SourceTime expected_time = units.video.back().timestamp + 3s;
   EXPECT_TRUE(run_until(
       [&] { return std::min(units.video.back().timestamp, units.audio.back().timestamp) > expected_time; }));
+}
+
+TEST_F(ConversionTest, HungConverterIsReplacedAndReported) {
+  const FfmpegProcess encoder(format_clip_arguments(
+      {.duration_s = 200, .sample_rate = 44100, .extra_arguments = "-c:a libmp3lame"}, get_rtmp_url()));
+  ASSERT_TRUE(run_until([&] { return units.video.size() > 10 && !units.audio.empty(); }));
+  ASSERT_GE(kill_converters(SIGSTOP), 1);
+  ASSERT_TRUE(run_until(
+      [&] { return gateway->find_encoder_problem("news").find("converter failed") != std::string::npos; }));
+  const SourceTime expected_time = units.video.back().timestamp + 2s;
+  EXPECT_TRUE(run_until([&] { return units.audio.back().timestamp > expected_time; }));
+}
+
+TEST_F(ConversionTest, SlicesInSeparateMessagesFormOnePicture) {
+  const std::vector<MediaFrame> frames = encode_frames({.extra_arguments = "-x264-params slices=4"});
+  std::vector<MediaFrame> messages;
+  std::vector<Bytes> pictures;
+  for (const MediaFrame& frame : frames) {
+    if (frame.source == Source::audio) {
+      messages.push_back(frame);
+      continue;
+    }
+    pictures.push_back(frame.payload);
+    for (const ByteSpan nal_unit : h264::split_annex_b(frame.payload))
+      messages.emplace_back(frame).payload =
+          Bytes::copy_from(std::string(h264::long_start_code).append(as_text(nal_unit)));
+  }
+  publish_frames(messages);
+  EXPECT_TRUE(std::ranges::equal(units.video, pictures, {}, &Unit::payload));
+  expect_synchronized_output(4);
 }
 
 TEST_F(ConversionTest, VideoThatStartsLateStaysWithinTheDeclaredSize) {

@@ -24,9 +24,14 @@ class MediaGatewayTest : public testing::Test {
     const Unit& unit = message.unit;
     if (unit.sequence == progress.next_sequence[unit.source]) units[unit.source].push_back(unit);
     progress.next_sequence[unit.source] = units[unit.source].size();
-    connection.send(PublishAck{progress});
+    if (is_first_frame_late && unit.source == Source::video && unit.sequence == 0)
+      progress.rejected = {
+          {.source = Source::video, .reason = RejectReason::late, .first_sequence = 0, .end_sequence = 1}};
+    if (!is_stalled) connection.send(PublishAck{progress});
+    progress.rejected.clear();
   }
   void handle_message(Connection& connection, const PublishEnd&) {
+    if (is_stalled) return;
     progress.is_ended = true;
     connection.send(PublishAck{progress});
   }
@@ -77,7 +82,7 @@ class MediaGatewayTest : public testing::Test {
           [this](const PublishRequest& raised, ChannelId incarnation, const ReservationHandler& on_result) {
             loop.post([this, raised, incarnation, on_result] {
               if (incarnation != ChannelId::none && can_raise) reservation = raised.channel;
-              on_result({reservation, revocation, max_megapixels_per_second});
+              on_result({reservation, revocation, max_megapixels_per_second, max_kbps});
             });
           },
       .on_refusal =
@@ -89,7 +94,11 @@ class MediaGatewayTest : public testing::Test {
   std::optional<std::string> revocation;
   std::vector<PublisherRefusal> reported_refusals;
   uint32_t max_megapixels_per_second = 0;
+  PerSource<uint32_t> max_kbps{UINT32_MAX, UINT32_MAX};
   bool can_raise = true;
+  /// Nothing is acknowledged.
+  bool is_stalled = false;
+  bool is_first_frame_late = false;
   /// Another publisher has the channel.
   bool is_occupied = false;
   std::optional<Error> refusal;

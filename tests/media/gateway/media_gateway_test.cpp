@@ -130,6 +130,59 @@ TEST_F(MediaGatewayTest, BackupStartsWithAKeyframeInTheMiddleOfItsGroup) {
   EXPECT_GE(analysis.flash_times.size(), 2);
 }
 
+TEST_F(MediaGatewayTest, FinishedStreamWaitsForItsAcknowledgement) {
+  is_stalled = true;
+  ASSERT_EQ(publish_clip({.is_real_time = false}, get_rtmp_url()), "");
+  const Instant recovery_time = loop.now() + 32s;
+  run_until([&] { return loop.now() >= recovery_time; });
+  is_stalled = false;
+  progress = {};
+  units = {};
+  connections.clear();
+  ASSERT_TRUE(run_until([&] { return progress.is_ended; }));
+  EXPECT_EQ(units.video.size(), 120);
+}
+
+TEST_F(MediaGatewayTest, RejectedKeyframeIsReplacedAndReported) {
+  is_first_frame_late = true;
+  const FfmpegProcess encoder(format_clip_arguments(
+      {.duration_s = 200, .extra_arguments = "-g 9000 -sc_threshold 0"}, get_rtmp_url()));
+  const auto is_keyframe = [](const Unit& unit) { return unit.has_flag(unit_flags::keyframe); };
+  ASSERT_TRUE(
+      run_until([&] { return gateway->find_encoder_problem("news").starts_with("sends video that"); }));
+  ASSERT_TRUE(run_until([&] { return std::ranges::count_if(units.video, is_keyframe) >= 2; }));
+  // The limit of a group would add one after 320 frames.
+  EXPECT_LT(std::find_if(units.video.begin() + 1, units.video.end(), is_keyframe) - units.video.begin(), 320);
+}
+
+TEST_F(MediaGatewayTest, DefaultBitratesStayWithinTheTokensLimits) {
+  max_kbps = {1000, 64};
+  ASSERT_EQ(
+      publish_clip({.is_real_time = false, .extra_arguments = "-c:a libmp3lame -af aeval=random(0):c=same"},
+                   get_rtmp_url()),
+      "");
+  ASSERT_TRUE(run_until([&] { return progress.is_ended; }));
+  EXPECT_EQ(request.channel.rates.video.kbps, 1000);
+  EXPECT_EQ(request.channel.rates.audio.kbps, 64);
+  size_t audio_size = 0;
+  for (const Unit& unit : units.audio) audio_size += unit.payload.size();
+  EXPECT_LT(audio_size * 8 / 4000, 72) << "the converted audio lasts 4 s";
+}
+
+TEST_F(MediaGatewayTest, RequestsOfAConnectedEncoderCarryARenewedToken) {
+  options.renew_token = [](std::string_view, std::string_view token) {
+    return std::string(token) + "-renewed";
+  };
+  options.update_reservation = [](const PublishRequest& raised, ChannelId,
+                                  const ReservationHandler& on_result) {
+    EXPECT_EQ(raised.token, "old-renewed");
+    on_result({});
+  };
+  ASSERT_EQ(publish_clip({.is_real_time = false}, get_rtmp_url("news?token=old")), "");
+  ASSERT_TRUE(run_until([&] { return progress.is_ended; }));
+  EXPECT_EQ(request.token, "old-renewed");
+}
+
 TEST_F(MediaGatewayTest, RtmpsCarriesTheStream) {
   const TemporaryDirectory directory;
   create_credentials({directory.get_path() / "authority", directory.get_path() / "node"});

@@ -8,7 +8,8 @@
 namespace tracksplit {
 namespace {
 
-constexpr int kbps_per_channel = 72;
+constexpr int min_kbps_per_channel = 8;
+constexpr int max_kbps_per_channel = 72;
 /// A smaller step is resampled like a drift.
 constexpr Duration max_contiguous_step = 15ms;
 /// Covers the rounding of timestamps.
@@ -19,6 +20,7 @@ constexpr std::chrono::seconds compensation_duration = 2s;
 }  // namespace
 
 ConversionResult AudioConverter::convert_frame(const ConversionRequest& request) {
+  max_kbps_ = request.max_audio_kbps == 0 ? UINT32_MAX : request.max_audio_kbps;
   if (request.audio_splice_time) {
     splice_time_ = request.audio_splice_time;
     output_format_ = parse_adts_header(request.frame.value().payload).value().format;
@@ -52,6 +54,10 @@ void AudioConverter::handle_frame_time(std::optional<Duration> time) {
   *time += clock_.get_mean_deviation();
   if (abs(*time - run_end_time_) > max_contiguous_step) finish_run();
   if (!encoder_) {
+    // A tenth is left for the ADTS headers.
+    const auto kbps_per_channel =
+        static_cast<int>(std::clamp<int64_t>(int64_t{max_kbps_} * 9 / 10 / output_format_.get_channel_count(),
+                                             min_kbps_per_channel, max_kbps_per_channel));
     encoder_.emplace(output_format_.get_sample_rate(), output_format_.get_channel_count(), kbps_per_channel);
     block_ = encoder_->make_silent_block();
     resampler_.reset(swr_alloc());

@@ -29,6 +29,7 @@ class AudioConverter {
   std::deque<FfmpegPointer<AVFrame>> untimed_frames_;
   std::optional<Duration> last_encoder_time_;
   AacFormat output_format_;
+  uint32_t max_kbps_ = 0;
   /// Until the first run has started.
   std::optional<Duration> splice_time_;
   FfmpegPointer<SwrContext> resampler_;

@@ -1,0 +1,33 @@
+#include "media/gateway/stream_normalizer.h"
+
+#include <gtest/gtest.h>
+
+#include "base/core/program_paths.h"
+#include "base/net/event_loop.h"
+
+namespace tracksplit {
+namespace {
+
+TEST(StreamNormalizerTest, PauseOfTheIngestIsNoPauseOfTheEncoder) {
+  EventLoop loop;
+  ProgramLauncher launcher(loop, loop.get_poller(), {});
+  ConverterPool pool{launcher, get_program_directory() / converter_program_name, 8};
+  size_t frame_count = 0;
+  StreamNormalizer normalizer(pool,
+                              {.on_frame = [&](const MediaFrame&) { ++frame_count; }, .on_ready = [] {}});
+  for (int index = 0; index < 100; ++index) {
+    // The process does not run from 1 s to 3 s.
+    const Duration time = index * 40ms;
+    const Instant now(time < 1s ? time : std::max<Duration>(time, 3s));
+    const Instant observed_time = now - (time < 1s ? 0s : 2s);
+    normalizer.handle_tick(now, observed_time);
+    normalizer.add_frame({.is_keyframe = index == 0, .is_recovery_point = index == 0, .decode_time = time},
+                         now, observed_time);
+    normalizer.emit_frames();
+  }
+  EXPECT_EQ(frame_count, 100);
+  EXPECT_EQ(pool.reserved_cores, 0);
+}
+
+}  // namespace
+}  // namespace tracksplit
