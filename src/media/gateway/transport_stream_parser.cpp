@@ -95,8 +95,9 @@ TransportStreamParser::TransportStreamParser(MediaFrameHandler on_frame)
 
 void TransportStreamParser::add_input(ByteSpan input) {
   ++inputs_since_video_;
+  // GStreamer sends its first tables in datagrams of their own.
+  if (streams_.video.continuity.counter) datagram_size_ = std::gcd(datagram_size_, input.size());
   splitter_.add_input(input);
-  datagram_size_ = std::gcd(datagram_size_, input.size());
 }
 
 void TransportStreamParser::finish_stream() {
@@ -114,7 +115,7 @@ void TransportStreamParser::handle_tick() {
 // A multiplexer that sends only full datagrams keeps the end of each picture until the next one.
 bool TransportStreamParser::is_sender_drained() const {
   if (inputs_since_video_ != 0) return true;
-  return (datagram_size_ <= TS_SIZE || is_from_ffmpeg_) && !has_truncated_video_ &&
+  return ((datagram_size_ != 0 && datagram_size_ <= TS_SIZE) || is_from_ffmpeg_) && !has_truncated_video_ &&
          !splitter_.has_partial_packet();
 }
 

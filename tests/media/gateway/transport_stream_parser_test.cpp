@@ -78,7 +78,8 @@ TEST(TransportStreamParserTest, StreamMayStartWithinAPacket) {
 TEST(TransportStreamParserTest, PictureWhoseEndTheSenderHoldsBackIsNotTruncated) {
   const std::string stream = encode_clip("-an -vf noise=alls=20:allf=t -metadata service_provider=Other");
   Receiver receiver;
-  receiver.add_datagrams(stream, 7 * packet_size, 20);
+  receiver.add_datagrams(stream.substr(0, 3 * packet_size), packet_size);
+  receiver.add_datagrams(stream.substr(3 * packet_size), 7 * packet_size, 20);
   EXPECT_FALSE(receiver.parser.take_packet_loss());
   EXPECT_TRUE(receiver.payloads == list_payloads(stream));
 }
