@@ -12,7 +12,7 @@ programs=("$build"/tracksplit{,-bench} "$build/libtracksplit_fault_shim.so" "$(c
 if [[ ${1:-} == --synthetic ]]; then
   shift
 else
-  mapfile -t programs < <(find "$build" -maxdepth 1 -type f -executable \( -name tracksplit -o -name 'tracksplit-*' \))
+  mapfile -t programs < <(find -L "$build" -maxdepth 1 -type f -executable \( -name tracksplit -o -name 'tracksplit-*' \))
   programs+=("$build"/libtracksplit_*.so "$(command -v etcd)")
 fi
 output=${1:-$repository/dist/bundle}
