@@ -178,9 +178,9 @@ class Cluster:
         self.nodes[group][self.nodes[group].index(node)] = successor
         return successor
 
-    async def remove_replaced_nodes(self) -> None:
+    async def remove_nodes(self, nodes: list[Node]) -> None:
         """Declares them lost, as the cluster does by itself only after ten minutes."""
-        for node in self.replaced_nodes:
+        for node in nodes:
             # The coordinator refuses until it has noticed the node's failure.
             async with asyncio.timeout(NODE_DOWN_TIMEOUT_S):
                 while "is not down" in (await self.run_command("node", "remove", node.name)).stderr:

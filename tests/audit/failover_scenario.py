@@ -78,7 +78,7 @@ class FailoverScenario(Scenario):
                    for channel, incarnation in incarnations.items()]
         await self.wait_until_empty("salvage", lambda: [
             viewer.client.name for viewer in viewers if min(viewer.fallback_timestamps_us) < 0])
-        await self.cluster.remove_replaced_nodes()
+        await self.cluster.remove_nodes(self.cluster.replaced_nodes)
 
     async def run_steps(self, round_count: int) -> None:
         await self.start_workload()

@@ -124,11 +124,13 @@ class FleetScenario(Scenario):
         for _ in range(round_count):
             await self.churn_mergers()
         stop_request.set()
-        await asyncio.gather(*churns)
+        # A log with one replaced and one restarted replica waits for this. The load has ended, and waits
+        # only 15 s for such a log, so the removal cannot follow the last faults of the other roles.
+        mergers = [node for node in self.cluster.replaced_nodes if node.name.startswith("merger")]
+        await asyncio.gather(self.cluster.remove_nodes(mergers), *churns)
         self.record.continuous_intervals.append(Interval(start, time.monotonic()))
         await self.wait_for_processed_output()
-        # A log with one replaced and one restarted replica waits for this.
-        await self.cluster.remove_replaced_nodes()
+        await self.cluster.remove_nodes([node for node in self.cluster.replaced_nodes if node not in mergers])
         follower.cancel()
         await self.read_all_outputs()
         if status := await load:

@@ -65,7 +65,7 @@ class MajorityScenario(Scenario):
             successor = self.cluster.create_successor("merger", node)
             successor.load_shim()
             successor.start_process()
-        await self.cluster.remove_replaced_nodes()
+        await self.cluster.remove_nodes(self.cluster.replaced_nodes)
         await self.wait_for_processed_output()
 
     async def read_outputs(self, requests: list[WatchRequest]) -> list[Viewer]:
