@@ -6,6 +6,7 @@
 
 #include "base/core/checksum.h"
 #include "client/reconnecting_connection.h"
+#include "client/reference_resender.h"
 #include "client/unit_window.h"
 
 namespace tracksplit {
@@ -99,6 +100,7 @@ class Publisher::Impl {
 
   void send_unit(const Unit& unit) {
     connection_.send(PublishUnit{unit});
+    references_.record_sent_unit(unit);
     first_unsent_sequence_[unit.source] = unit.sequence + 1;
   }
 
@@ -145,6 +147,8 @@ class Publisher::Impl {
     apply_progress(accepted.progress);
     if (is_finished_) return;
     is_streaming_ = true;
+    for (const Unit& frame : references_.start_connection(session_, accepted.progress.next_sequence.video))
+      connection_.send(PublishUnit{frame});
     window_.for_each([this](const Unit& unit) { send_unit(unit); });
     if (is_end_requested_) connection_.send(PublishEnd{});
   }
@@ -185,6 +189,7 @@ class Publisher::Impl {
     is_streaming_ = false;
     if (is_retryable(cause)) {
       if (is_incarnation_lost(cause.code) && session_.resumed_incarnation != ChannelId::none) {
+        if (connection_.is_accepted()) references_.record_reported_loss(session_.attempt + 1);
         leave_incarnation();
         // The publisher reconnects to the same ingest, which knows the next incarnation. Another ingest may
         // be in a partition with the lost log.
@@ -214,6 +219,7 @@ class Publisher::Impl {
       // The cluster chooses an offset for a new session.
       session_ = {.id = generate_session_id()};
       is_continuation_ = true;
+      references_ = {};
     }
     session_.first_sequence = first_unsent_sequence_;
     rejected_ranges_.clear();
@@ -270,6 +276,7 @@ class Publisher::Impl {
   std::optional<Duration> timestamp_offset_;
 
   UnitWindow window_;
+  ReferenceResender references_;
   PerSource<uint64_t> next_sequence_;
   PerSource<uint64_t> first_unsent_sequence_;
   PerSource<uint64_t> settled_sequence_;

@@ -12,6 +12,7 @@ void LeaderStream::open(Link& link, uint64_t serial) {
   is_answered_ = false;
   link.send(OpenInput{key_, session_, has_timestamp_offset_, is_backup_, is_continuation_,
                       std::exchange(has_new_input_, false), is_probe_});
+  for (const Unit& frame : references_) link.send(ReferenceFrame{{key_.channel}, session_.id, frame});
   deferred_units_.clear();
   window_.for_each([&](const Unit& unit) { deferred_units_.push_back(unit); });
   sent_end_ = settled_end_;
@@ -42,6 +43,21 @@ void LeaderStream::send_unit(Unit unit) {
     }
   }
   window_.push(std::move(message.unit));
+}
+
+void LeaderStream::forward_reference(const Unit& unit) {
+  const uint64_t first_sequence = session_.first_sequence.video;
+  if (unit.source != Source::video || unit.sequence >= first_sequence ||
+      settled_end_.video > first_sequence || references_.size() == max_gop_frame_count ||
+      reference_size_ + unit.payload.size() > max_gop_size)
+    return;
+  // The validator skips repeated units.
+  if (!references_.empty() &&
+      (unit.sequence != references_.back().sequence + 1 || unit.timestamp <= references_.back().timestamp))
+    return;
+  reference_size_ += unit.payload.size();
+  references_.push_back(unit);
+  if (link_ != nullptr) link_->send(ReferenceFrame{{key_.channel}, session_.id, unit});
 }
 
 void LeaderStream::discard_unit(const Unit& unit) {
@@ -152,6 +168,7 @@ void LeaderStream::apply_progress(const PublishProgress& progress) {
   is_answered_ = true;
   // From now on a leader that does not know the session must refuse it instead of letting it take over.
   session_.resumed_incarnation = key_.channel;
+  if (progress.next_sequence.video > session_.first_sequence.video) references_.clear();
   const size_t previous_count = window_.size();
   for (const Source source : all_sources) {
     while (const auto unit = window_.pop_below(source, progress.next_sequence[source])) {

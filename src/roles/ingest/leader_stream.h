@@ -34,6 +34,9 @@ class LeaderStream {
   /// See OpenInput::is_probe.
   void mark_as_probe() { is_probe_ = true; }
   void send_unit(Unit unit);
+  /// Passes on a repeated unit if it is a frame from before the session's first in this incarnation, which
+  /// the leader may need in order to decode that one.
+  void forward_reference(const Unit& unit);
   /// `unit` is rejected with the next report of the suspension.
   void discard_unit(const Unit& unit);
   /// Does the same for the units that no leader has been sent.
@@ -106,6 +109,9 @@ class LeaderStream {
   bool is_probe_ = false;
   Link* link_ = nullptr;
   UnitWindow window_;
+  /// Each leader needs them until a frame of the session is settled.
+  std::vector<Unit> references_;
+  size_t reference_size_ = 0;
   /// The units of `window_` that `link_` has not been sent yet.
   std::deque<Unit> deferred_units_;
   /// Of the units of `window_` that it has been sent.

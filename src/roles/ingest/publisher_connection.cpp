@@ -113,7 +113,7 @@ void PublisherConnection::handle_message(PublishUnit&& message) {
   if (auto error = validator_.validate_fields(message.unit)) return reject_input(std::move(*error));
   if (validator_.is_duplicate(message.unit)) {
     ++context_.counters.duplicate_unit_count;
-    return;
+    return stream_->forward_reference(message.unit);
   }
   if (auto error = validator_.append(message.unit)) return reject_input(std::move(*error));
   rates_.add_unit(message.unit, context_.runtime.now());

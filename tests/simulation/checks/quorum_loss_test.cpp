@@ -68,7 +68,7 @@ TEST_P(DoubleFailureTest, VideoContinuesWithoutAKeyframe) {
   EXPECT_EQ(run->get_statistics().at("expired_viewers"), 0);
 }
 
-TEST_P(DoubleFailureTest, AudioContinuesIfTheReferenceFramesAreLostToo) {
+TEST_P(DoubleFailureTest, BothSourcesContinueIfTheIngestsLoseTheirFramesToo) {
   start_run();
   for (SimulatedNode* merger : list_majority()) merger->host.pause();
   for (SimulatedNode* ingest : get_cluster().list_nodes(Role::ingest)) {
@@ -77,7 +77,7 @@ TEST_P(DoubleFailureTest, AudioContinuesIfTheReferenceFramesAreLostToo) {
   }
   run_for(3s);
   expect_live_viewer(1500ms);
-  EXPECT_GT(get_workload().get_outcome_count(UnitOutcome::rejected), 0);
+  EXPECT_EQ(get_workload().get_outcome_count(UnitOutcome::rejected), 0);
 }
 
 TEST_P(DoubleFailureTest, PartitionedMajorityCommitsForItsEdgeAndReturns) {
