@@ -34,6 +34,7 @@ constexpr Duration membership_timeout = 2s;
 constexpr Duration stall_timeout = 5s;
 constexpr int max_timeout_doubling_count = 5;
 constexpr Duration waiting_warning_interval = 10s;
+constexpr Duration alarm_check_interval = 1s;
 constexpr int max_read_attempt_count = 3;
 
 struct PeerSurvey {
@@ -316,10 +317,15 @@ class EtcdMember::Supervisor {
     set_phase(MemberPhase::voting);
     EtcdMetadata metadata(make_endpoint(options_.client_listen_address));
     auto stall_start_time = Clock::now();
+    auto alarm_check_time = stall_start_time + alarm_check_interval;
     for (; etcd_.is_running(); sleep_for(status_.is_serving ? supervision_interval : retry_interval)) {
       etcd_.limit_log_size();
       if (metadata.has_quorum(query_timeout)) {
         stall_start_time = Clock::now();
+        if (stall_start_time >= alarm_check_time) {
+          try_clear_space_alarm(metadata);
+          alarm_check_time = Clock::now() + alarm_check_interval;
+        }
         if (!status_.is_serving) try_start_serving(metadata);
         continue;
       }
@@ -336,6 +342,15 @@ class EtcdMember::Supervisor {
       return spdlog::warn("stopping the etcd member: too few others run for a quorum");
     }
     spdlog::error("etcd exited; see {}", etcd_.get_log_path().string());
+  }
+
+  static void try_clear_space_alarm(EtcdMetadata& metadata) {
+    try {
+      if (metadata.clear_space_alarm(membership_timeout))
+        spdlog::warn("the etcd database had reached its quota, and was compacted");
+    } catch (const EtcdError& error) {
+      spdlog::debug("cannot check or clear the etcd alarms: cause={:?}", std::string_view(error.what()));
+    }
   }
 
   /// Until a majority has joined, the loss of one disk could lose an acknowledged write.

@@ -211,6 +211,25 @@ void EtcdMetadata::sync_commit_index(Duration timeout) {
   } while (last_term_ != first_term);
 }
 
+bool EtcdMetadata::clear_space_alarm(Duration timeout) {
+  const json status = client_.send_request("/v3/maintenance/status", json::object(), timeout);
+  if (status.value("errors", json()).dump().find("NOSPACE") == std::string::npos) return false;
+  try {
+    client_.send_request("/v3/kv/compaction",
+                         {{"revision", status.at("header").at("revision")}, {"physical", true}},
+                         page_timeout);
+  } catch (const EtcdError&) {
+    // Another member has compacted to this revision. After any other failure, the alarm returns.
+  }
+  client_.send_request("/v3/maintenance/defragment", json::object(), page_timeout);
+  const json response = client_.send_request("/v3/maintenance/alarm", {{"action", "GET"}}, timeout);
+  for (json alarm : response.value("alarms", json::array())) {
+    alarm["action"] = "DEACTIVATE";
+    if (alarm.at("alarm") == "NOSPACE") client_.send_request("/v3/maintenance/alarm", alarm, timeout);
+  }
+  return true;
+}
+
 bool EtcdMetadata::has_quorum(Duration timeout) {
   try {
     return read_leader(timeout).revision != 0;

@@ -31,6 +31,9 @@ class EtcdMetadata {
   /// Returns once a majority of the disks record every write that this object has seen as committed. etcd
   /// discards any later entry when it opens a disk without the other members.
   void sync_commit_index(Duration timeout);
+  /// etcd refuses all writes once its database has reached its quota. If so, this discards the old revisions,
+  /// shrinks this member's database, clears the alarm and returns true.
+  bool clear_space_alarm(Duration timeout);
   /// Whether the member serves a linearizable read of restored metadata. Does not throw.
   bool has_quorum(Duration timeout);
 

@@ -20,6 +20,8 @@ std::string read_version_text(const std::string& program, const fs::path& output
   std::string first_line;
   std::getline(std::ifstream(output_path), first_line);
   fs::remove(output_path);
+  if (first_line.empty() && fs::space(output_path.parent_path()).available == 0)
+    throw std::runtime_error(fmt::format("the disk of {} is full", output_path.parent_path().string()));
   return first_line;
 }
 

@@ -47,7 +47,8 @@ struct ProcessorView {
 
   bool is_up() const { return health >= ProcessorHealth::suspected; }
   bool is_responsive() const { return health == ProcessorHealth::responsive; }
-  bool is_draining() const { return (load && load->is_draining) || entry.state == NodeState::draining; }
+  /// Without a coordinator, `entry` may still describe the process before a restart.
+  bool is_draining() const { return load ? load->is_draining : entry.state == NodeState::draining; }
 };
 /// Each lease holds one, which keeps the link open.
 using ProcessorHandle = std::shared_ptr<ProcessorView>;

@@ -120,10 +120,8 @@ class Ingest::Impl {
     publishers_.emplace(id, std::move(publisher));
   }
 
-  bool is_draining() const {
-    const NodeEntry* self = context_.directory.find_node(context_.directory.get_self_id());
-    return drain_timer_ != nullptr || (self != nullptr && self->state == NodeState::draining);
-  }
+  /// The directory's state may be that of an earlier process.
+  bool is_draining() const { return drain_timer_ != nullptr; }
 
   void drain_publishers() {
     for (const auto& [id, publisher] : publishers_) publisher->start_drain();
@@ -141,8 +139,6 @@ class Ingest::Impl {
   void handle_node_change(NodeId id) {
     leaders_.handle_node_change(id);
     switch_schedule_.handle_node_change();
-    // An operator can also drain this node through the coordinator.
-    if (id == context_.directory.get_self_id() && is_draining()) drain_publishers();
   }
 
   void handle_channel_change(ChannelId id) {

@@ -208,6 +208,18 @@ TEST_F(EtcdMemberTest, EtcdIgnoresAProxyInTheEnvironment) {
   EXPECT_EQ(exempt_hosts, "*,*");
 }
 
+TEST_F(EtcdMemberTest, WritesContinueAfterOldRevisionsHaveFilledTheQuota) {
+  program_ = directory_.get_path() / "small-etcd";
+  std::ofstream(program_) << "#!/bin/sh\nexec etcd \"$@\" --quota-backend-bytes=4194304\n";
+  filesystem::permissions(program_, filesystem::perms::owner_all);
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  LeaderRecord record = read_contents(0).leader;
+  for (int index = 0; index < 30; ++index) {
+    record = commit(0, {record.revision, std::to_string(index), {{"key", std::string(300'000, 'x')}}});
+    ASSERT_EQ(record.value, std::to_string(index));
+  }
+}
+
 TEST_F(EtcdMemberTest, TwoRolledBackMembersWaitForTheThirdAndLoseNothing) {
   start_cluster();
   write_value(0, "old");

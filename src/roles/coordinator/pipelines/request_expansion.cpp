@@ -13,6 +13,8 @@ namespace {
 
 constexpr size_t max_channel_name_size = 128;
 constexpr Duration max_playout_delay = 30s;
+/// A channel's entry is one value in etcd. Even with the most lanes, it then fits into one request.
+constexpr size_t max_channel_parameters_size = size_t{256} << 10;
 
 void validate_rates(const ChannelRequest& request) {
   if (const auto cause = describe_invalid_rates(request.rates)) throw std::invalid_argument(*cause);
@@ -192,6 +194,11 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
   }
   add_video_tracks(config, pipeline);
   propagate_privacy(config.tracks);
+  size_t parameters_size = 0;
+  for (const TrackConfig& track : config.tracks) parameters_size += track.stage.parameters.size();
+  require_condition(parameters_size <= max_channel_parameters_size,
+                    "the stage parameters of all tracks have size={}, above max_size={}", parameters_size,
+                    max_channel_parameters_size);
   // Viewers read a bundle only after their output's delay.
   config.retention = retention + compute_max_viewer_delay(config);
   return config;

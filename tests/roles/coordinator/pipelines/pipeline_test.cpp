@@ -25,6 +25,13 @@ TEST(PipelineTest, DefaultGraphHasSevenTracksAndFourOutputs) {
   EXPECT_EQ(config.retention, 30s);
 }
 
+TEST(PipelineTest, ParametersThatOneEtcdValueCannotHoldAreRefused) {
+  PipelineConfig pipeline = make_synthetic_pipeline();
+  for (PipelineStage& stage : pipeline.stages) stage.config.parameters += std::string(40'000, ' ');
+  EXPECT_THAT([&] { expand_request(make_request("news"), {pipeline}, 30s); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("above max_size=262144")));
+}
+
 TEST(PipelineTest, PerLanguageStagesChainWithinTheirLanguage) {
   PipelineConfig pipeline = make_synthetic_pipeline();
   pipeline.stages.push_back(
