@@ -149,6 +149,9 @@ struct OutputConfig {
   std::string language;
   TrackIndex audio_track = 0;
   std::optional<TrackIndex> caption_track;
+  /// A bundle is released only with its own captions, which the output's delay leaves time for. Only mergers
+  /// of peer protocol 4 apply it.
+  bool waits_for_captions = false;
 
   bool operator==(const OutputConfig&) const = default;
 };

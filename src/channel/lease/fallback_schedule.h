@@ -7,6 +7,18 @@
 
 namespace tracksplit {
 
+/// See Track::is_bursty().
+inline bool is_bursty_stage(const TrackConfig& track) {
+  return track.stage.has_sentences() ||
+         (track.source == Source::audio && track.stage.max_latency > LeaseTiming::max_steady_latency);
+}
+
+/// How long after a unit's admission `output` can wait for its caption without a gap.
+Duration compute_caption_deadline(const ChannelConfig& config, const OutputConfig& output);
+/// True if the audio of `output` is decided in bursts, which its captions would follow as a whole, and its
+/// delay covers their declared latency.
+bool should_wait_for_captions(const ChannelConfig& config, const OutputConfig& output);
+
 /// How long after its admission a unit of one track falls back.
 class FallbackSchedule {
  public:
@@ -42,8 +54,9 @@ class FallbackSchedule {
 
   /// For a unit whose result may still arrive: the declared latencies and one failover.
   Duration get_deadline() const {
-    return declared_delay_ + (is_output_delayed_ ? LeaseTiming::max_stall : timing_.get_failover_budget()) +
-           upstream_margin_;
+    const Duration failover_time =
+        is_output_delayed_ ? LeaseTiming::max_stall : timing_.get_failover_budget();
+    return std::min(declared_delay_ + failover_time + upstream_margin_, max_deadline_);
   }
   /// The same, but no later than the output must resume, however much latency the stages declare.
   Duration get_stall_deadline() const;
@@ -51,8 +64,8 @@ class FallbackSchedule {
   /// fallback would have to stall for the stage's whole latency when processing resumes.
   Duration get_passthrough_delay() const {
     if (is_output_delayed_) return get_deadline();
-    return std::min(current_delay_, get_max_passthrough_delay()) + upstream_margin_ +
-           LeaseTiming::downstream_margin;
+    const Duration delay = std::min(current_delay_, get_max_passthrough_delay());
+    return std::min(delay + upstream_margin_ + LeaseTiming::downstream_margin, max_deadline_);
   }
 
  private:
@@ -66,6 +79,8 @@ class FallbackSchedule {
   Duration min_stall_deadline_{};
   Duration upstream_margin_{};
   Duration playout_delay_{};
+  /// Keeps the fallback of captions within the delay of each output that waits for them.
+  Duration max_deadline_ = Duration::max();
   /// False for a track that only captions depend on.
   bool can_stall_output_ = false;
   /// The delay of every output that depends on the track covers get_deadline().

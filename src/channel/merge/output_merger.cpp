@@ -89,7 +89,7 @@ bool OutputMerger::is_releasable(const TrackBuffers& buffers, size_t output_inde
       buffers.get_watermark(output.audio_track) < end.audio) {
     return false;
   }
-  return bundle != final_bundle_ || !output.caption_track ||
+  return (bundle != final_bundle_ && !output.waits_for_captions) || !output.caption_track ||
          buffers.get_watermark(*output.caption_track) >= end.audio;
 }
 

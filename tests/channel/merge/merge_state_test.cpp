@@ -58,6 +58,19 @@ TEST(MergeState, LateCaptionsTravelInALaterBundle) {
   EXPECT_TRUE(log.state.get_outputs().is_finished);
 }
 
+TEST(MergeState, OutputThatWaitsForCaptionsHasEachInTheBundleOfItsAudio) {
+  ChannelConfig config = Log::make_config();
+  config.outputs[0].waits_for_captions = true;
+  Log log(config);
+  add_media(log, 2);
+  log.process_all({video_track, Log::denoise, Log::spanish, Log::french});
+  EXPECT_THAT(log.get_bundles(0), IsEmpty());
+  EXPECT_EQ(log.get_bundles(1).size(), 2);
+  log.process_all();
+  EXPECT_THAT(get_payloads(log.get_bundles(0).at(0).audio.captions), ElementsAre("captions0"));
+  EXPECT_THAT(get_payloads(log.get_bundles(0).at(1).audio.captions), ElementsAre("captions1", "captions2"));
+}
+
 TEST(MergeState, VideoFallbackStartsWithItsRawReferences) {
   Log log;
   add_media(log, 4);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "adapters/stage/media_stage_configs.h"
+#include "channel/lease/fallback_schedule.h"
 #include "roles/coordinator/pipelines/request_expansion.h"
 
 namespace tracksplit {
@@ -10,6 +11,8 @@ namespace {
 
 /// Earlier `translate` programs write no sentences, and earlier edges mislabel subtitles in HLS.
 constexpr uint16_t min_subtitle_version = 3;
+/// Earlier mergers would put the captions into other bundles.
+constexpr uint16_t min_caption_wait_version = 4;
 
 bool has_earlier_node(const std::map<NodeId, NodeEntry>& nodes, Role role, uint16_t version) {
   return std::ranges::any_of(nodes, [&](const auto& item) {
@@ -35,7 +38,11 @@ ChannelConfig expand_request_for_nodes(const ChannelRequest& request, std::vecto
       has_earlier_node(nodes, Role::edge, min_subtitle_version)) {
     std::ranges::for_each(pipelines, remove_bundled_subtitles);
   }
-  return expand_request(request, pipelines, retention);
+  ChannelConfig config = expand_request(request, pipelines, retention);
+  if (has_earlier_node(nodes, Role::merger, min_caption_wait_version)) return config;
+  for (OutputConfig& output : config.outputs)
+    output.waits_for_captions = should_wait_for_captions(config, output);
+  return config;
 }
 
 }  // namespace tracksplit

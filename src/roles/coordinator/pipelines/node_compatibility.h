@@ -7,7 +7,7 @@
 
 namespace tracksplit {
 
-/// The result of expand_request, without what a node of an earlier release among `nodes` would get wrong.
+/// The result of expand_request, with only those captions and waits for them that all `nodes` support.
 ChannelConfig expand_request_for_nodes(const ChannelRequest& request, std::vector<PipelineConfig> pipelines,
                                        Duration retention, const std::map<NodeId, NodeEntry>& nodes);
 

@@ -24,5 +24,21 @@ TEST(NodeCompatibilityTest, TranslationKeepsTheSharedCaptionsUntilEveryProcessor
   EXPECT_EQ(get_caption_name(Role::video_processor, 2), "subtitles.es");
 }
 
+TEST(NodeCompatibilityTest, DelayedOutputWaitsForCaptionsThatFitItsDelayOnceEveryMergerDoes) {
+  PipelineConfig pipeline = make_media_pipeline();
+  const auto waits_for_captions = [&](size_t output_index, uint16_t protocol_version) {
+    return expand_beside_node(pipeline, Role::merger, protocol_version)
+        .outputs.at(output_index)
+        .waits_for_captions;
+  };
+  EXPECT_FALSE(waits_for_captions(1, 4));
+  std::ranges::find(pipeline.stages, "translate", &PipelineStage::name)->config.max_replay_time = 1s;
+  EXPECT_TRUE(waits_for_captions(1, 4));
+  EXPECT_FALSE(waits_for_captions(0, 4));
+  EXPECT_FALSE(waits_for_captions(1, 3));
+  pipeline.stages.back().config.max_latency = 5s;
+  EXPECT_FALSE(waits_for_captions(1, 4));
+}
+
 }  // namespace
 }  // namespace tracksplit
