@@ -36,7 +36,7 @@ for line in sys.stdin.buffer:
 """
 RECORD_SUBTITLES = """window.subtitles = []; setInterval(() => {
   for (const track of video.textTracks) {
-    const text = [...(track.cues ?? [])].filter((cue) => cue.startTime <= video.currentTime).at(-1)?.text;
+    const text = [...(track.activeCues ?? [])].at(-1)?.text;
     if (text?.endsWith(' es') && text !== subtitles.at(-1)) subtitles.push(text);
   }
 }, 50)"""
