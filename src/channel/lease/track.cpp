@@ -288,6 +288,8 @@ void Track::supervise_holder(Instant now) {
 }
 
 void Track::start_hedge(Symptom symptom, Instant now) {
+  // If the whole pool is behind, each further takeover discards the work in flight and adds to the delay.
+  if (symptom == Symptom::late && now < catch_up_end_time_) return;
   if (symptom < Symptom::lagging ? now < next_hedge_time_ : now < next_offer_time_ && !candidate_) return;
   // The holder may only seem late because this merger is, and the replay would delay it further.
   const bool is_optional = symptom < Symptom::lagging && !has_duplicate();

@@ -285,6 +285,8 @@ class Track {
   StandingQueue queue_;
   FallbackSchedule schedule_;
   Instant next_hedge_time_;
+  /// Until then the holder works through the backlog of a slow predecessor, so it is expected to be late.
+  Instant catch_up_end_time_;
   Instant next_offer_time_;
   Instant next_standby_time_;
   /// Since when the track has needed a processor and found none.

@@ -205,6 +205,7 @@ void Track::grant_candidate(Position start, Instant now) {
     last_lease_end_ = is_slow ? "processor slow" : "processor silent";
     if (is_slow) {
       ++counters.stall_count;
+      catch_up_end_time_ = now + LeaseTiming::speculation_interval;
       ProcessorPlacement::penalize_processor(holder_->get_processor(), now);
     }
   }

@@ -43,7 +43,8 @@ Instant Track::get_late_time(const Lease& lease, Instant now) const {
 
 Instant Track::get_hedge_time() const {
   if (state_ != TrackState::serving) return Instant::max();
-  return std::max(get_late_time(*holder_, holder_->get_last_send_time()), next_hedge_time_);
+  return std::max(
+      {get_late_time(*holder_, holder_->get_last_send_time()), next_hedge_time_, catch_up_end_time_});
 }
 
 bool Track::is_lagging(const Lease& lease, Instant now) const {
