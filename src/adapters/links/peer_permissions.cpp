@@ -25,6 +25,7 @@ bool may_send(Role role, MessageType type) {
     case ReferenceFrame::type:
     case EndInput::type:
     case SuspendInput::type:
+    case InputDeferred::type:
       return role == Role::ingest;
     case Subscribe::type:
       return role == Role::edge;

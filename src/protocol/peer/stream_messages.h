@@ -106,6 +106,12 @@ struct SuspendInput {
   std::string reason;
 };
 
+/// Repeated while the ingest holds a stream's units back for lagging mergers, so that no backup takes over.
+struct InputDeferred {
+  static constexpr MessageType type = 360;
+  StreamKey stream;
+};
+
 struct InputSuspension {
   std::string reason;
   /// As far as this leader has seen it.
@@ -221,6 +227,8 @@ struct OutputEnded {
   bool has_salvage = false;
   /// The source is a partial copy, and the rest of the log is lost.
   bool is_truncated = false;
+  /// Answers a subscription to a LiveSalvageId without units. Zero if this log has none after the origin.
+  BundleIndex live_salvage_start = 0;
 };
 
 }  // namespace tracksplit

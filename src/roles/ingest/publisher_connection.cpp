@@ -320,6 +320,7 @@ void PublisherConnection::handle_tick() {
   if (stream_ && stream_->get_link() == nullptr) {
     if (Link* link = context_.leaders.find_leader_link(stream_->get_key().channel)) handle_leader(*link);
   }
+  if (stream_) report_deferred_units();
   if (stream_) check_leader();
   if (stream_ && state_ == State::accepted && !pending_error_) check_rates();
   if (!is_closed()) check_state_timeout();
@@ -330,6 +331,17 @@ void PublisherConnection::handle_tick() {
          .message = fmt::format("over {} bytes of acknowledgements are unread", max_output_size)});
   }
   send_heartbeat();
+}
+
+void PublisherConnection::report_deferred_units() {
+  constexpr Duration interval = default_timing.silence_timeout;
+  const Instant now = context_.runtime.now();
+  if (!stream_->has_deferred_units() || stream_->count_units_in_flight() > 0) {
+    deferral_report_time_ = now;
+  } else if (now - deferral_report_time_ >= interval) {
+    deferral_report_time_ = now;
+    stream_->get_link()->send(InputDeferred{stream_->get_key()});
+  }
 }
 
 void PublisherConnection::send_heartbeat() {

@@ -89,6 +89,7 @@ class PublisherConnection {
   void pace_stream(NodeId leader);
   bool is_suspended_by_ingest() const { return suspension_.get_node() == context_.directory.get_self_id(); }
 
+  void report_deferred_units();
   void check_state_timeout();
   /// Asks for a higher reservation if the publisher exceeds the current one.
   void check_rates();
@@ -133,6 +134,8 @@ class PublisherConnection {
   LatenessMeter commit_meter_;
   /// Until then, the connection may deliver what arrived while it was not read.
   Instant unread_backlog_end_time_;
+  /// Since then, the leader has seen nothing of the units that wait in this ingest.
+  Instant deferral_report_time_;
   std::vector<NodeId> limiting_mergers_;
   Suspension suspension_;
   std::optional<LeaderStream> stream_;

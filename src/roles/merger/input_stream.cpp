@@ -25,6 +25,8 @@ constexpr Duration max_source_lag = 10s;
 /// How long to wait for reference frames from the session's previous ingest, which may have failed too.
 /// That ingest learns of the incarnation before the publisher does, and the wait adds to every viewer's gap.
 constexpr Duration reference_timeout = 3 * default_timing.heartbeat_interval;
+/// An encoder that reorders frames sends its video up to this much later than its audio.
+constexpr Duration max_video_lag = 400ms;
 /// Covers a commit and the round trip to a distant publisher.
 constexpr Duration overlap_timeout = silence_timeout / 2;
 
@@ -53,7 +55,12 @@ InputStream::InputStream(Runtime& runtime, ChannelId channel, const MergeState& 
   for (const Source source : all_sources) activity_[source].pacer = BacklogPacer(state.get_config(), source);
 }
 
-InputStream::~InputStream() { disconnect_ingest(ErrorCode::unavailable, "the channel leader has changed"); }
+InputStream::~InputStream() {
+  constexpr const char* reason = "the channel leader has changed";
+  disconnect_ingest(ErrorCode::unavailable, reason);
+  for (const PendingTakeover& takeover : pending_takeovers_)
+    takeover.link->send(CloseStream{takeover.request.stream, {ErrorCode::unavailable, reason}});
+}
 
 void InputStream::close_previous_stream() {
   if (!previous_) return;
@@ -69,7 +76,19 @@ void InputStream::disconnect_ingest(ErrorCode code, std::string message) {
   publisher_.reset();
 }
 
+// A takeover is final, so its stream must first stay open for a moment. A link that was cut off can deliver
+// the request of an encoder that has exited since, directly followed by the close of its stream.
 void InputStream::handle_message(Link& link, const OpenInput& message) {
+  const bool replaces_sender = publisher_ && has_logged_unit_ && message.session.id != input_.session_id &&
+                               message.session.resumed_incarnation == ChannelId::none && !message.is_backup &&
+                               !message.is_continuation && !message.has_timestamp_offset;
+  if (!replaces_sender && (pending_takeovers_.empty() || message.session.id == input_.session_id))
+    return open_input(link, message);
+  pending_takeovers_.push_back(
+      {&link, message, runtime_.now() + default_timing.heartbeat_interval + link.get_round_trip_time()});
+}
+
+void InputStream::open_input(Link& link, const OpenInput& message) {
   const PublisherSession& session = message.session;
   const auto refuse = [&](ErrorCode code, const char* text) {
     link.send(CloseStream{message.stream, {code, text}});
@@ -205,6 +224,10 @@ void InputStream::handle_message(Link& link, const SuspendInput& message) {
       {publisher_->waiting_units.get_end(), {message.end_sequence, message.reason}});
 }
 
+void InputStream::handle_message(Link& link, const InputDeferred& message) {
+  if (is_current(link, message.stream)) takeover_.record_backpressure(runtime_.get_observed_time());
+}
+
 void InputStream::handle_message(Link& link, const EndInput& message) {
   if (!is_current(link, message.stream)) return;
   publisher_->is_ending = true;
@@ -213,11 +236,15 @@ void InputStream::handle_message(Link& link, const EndInput& message) {
 
 void InputStream::close(const Link& link, const StreamKey& stream) {
   if (is_current(link, stream)) publisher_.reset();
+  std::erase_if(pending_takeovers_, [&](const PendingTakeover& takeover) {
+    return takeover.link == &link && takeover.request.stream == stream;
+  });
 }
 
 void InputStream::close_all(const Link& link) {
   if (previous_ && previous_->link == &link) previous_.reset();
   if (publisher_ && publisher_->link == &link) publisher_.reset();
+  std::erase_if(pending_takeovers_, [&](const PendingTakeover& takeover) { return takeover.link == &link; });
 }
 
 void InputStream::admit_units() {
@@ -231,7 +258,8 @@ void InputStream::admit_units() {
         buffers.get_units()[unit.source].get_end() - buffers.get_min_watermark(unit.source));
   };
   log_due_suspensions();
-  while (!units.empty() && log_references(units.front()) && check_inherited_jump() && is_due(units.front())) {
+  while (!units.empty() && log_takeover_offset() && log_references(units.front()) && check_inherited_jump() &&
+         is_due(units.front())) {
     takeover_.record_unit(units.front(), runtime_.get_observed_time());
     if (!admit_unit(std::move(units.front()))) return;
     units.pop_front();
@@ -270,6 +298,22 @@ void InputStream::log_timestamp_offset(const Unit& first_unit) {
   }
   append_(TimestampOffsetRecord{
       choose_timestamp_offset(input_, first_unit, offset, runtime_.now() - last_unit_time_)});
+}
+
+bool InputStream::log_takeover_offset() {
+  const auto& units = publisher_->waiting_units;
+  if (input_.has_session_offset || units.front().source != Source::audio ||
+      input_.is_history_obsolete(Source::video))
+    return true;
+  for (uint64_t index = units.get_first(); index < units.get_end(); ++index) {
+    if (units[index].source != Source::video) continue;
+    const Duration lag = units.front().timestamp - units[index].timestamp;
+    if (lag > 0us && lag <= max_source_lag) log_timestamp_offset(units[index]);
+    return true;
+  }
+  std::optional<Instant>& deadline = publisher_->first_frame_deadline;
+  if (!deadline) deadline = runtime_.now() + max_video_lag;
+  return publisher_->is_ending || runtime_.now() >= *deadline;
 }
 
 bool InputStream::log_references(const Unit& unit) {
@@ -352,10 +396,8 @@ bool InputStream::admit_unit(Unit unit) {
     append_(RejectionRecord{source, *reason});
     // No earlier frame can follow, so audio need not wait for the next keyframe.
     const std::optional<SourceTime> audio_timestamp = input_.sources.audio.last_timestamp;
-    if (reason == RejectReason::missing_keyframe && audio_timestamp) {
-      const SourceTime until = std::min(timestamp, *audio_timestamp);
-      if (until > input_.sources.video.get_end_time()) append_(GapRecord{source, until});
-    }
+    if (reason == RejectReason::missing_keyframe && audio_timestamp)
+      log_gap(source, std::min(timestamp, *audio_timestamp));
     return true;
   }
   last_unit_time_ = now;
@@ -383,8 +425,13 @@ void InputStream::log_gap_of_other_source(Source source, SourceTime timestamp, D
   const bool is_silent = silence > std::max(other_state.has_session_unit ? silence_timeout : start_timeout,
                                             2 * state_.get_config().request.rates[other].unit_interval);
   if (!is_silent && !other_state.last_timestamp) return;
-  const SourceTime until = timestamp - (is_silent ? gap_margin : max_source_lag);
-  if (until > other_state.get_end_time()) append_(GapRecord{other, until});
+  log_gap(other, timestamp - (is_silent ? gap_margin : max_source_lag));
+}
+
+// The last unit's duration rules out nothing: the next unit may start before that has passed.
+void InputStream::log_gap(Source source, SourceTime until) {
+  const SourceState& state = input_.sources[source];
+  if (until > state.gap_until && until > state.last_timestamp) append_(GapRecord{source, until});
 }
 
 void InputStream::queue_progress() {
@@ -422,6 +469,9 @@ std::optional<InputSuspension> InputStream::describe_suspension() const {
 }
 
 void InputStream::handle_tick() {
+  for (; !pending_takeovers_.empty() && runtime_.now() >= pending_takeovers_.front().deadline;
+       pending_takeovers_.pop_front())
+    open_input(*pending_takeovers_.front().link, pending_takeovers_.front().request);
   if (previous_ && (!publisher_ || runtime_.now() >= previous_->deadline)) close_previous_stream();
   const Instant now = runtime_.get_observed_time();
   // A suspended session has not stopped, so no backup replaces it.
@@ -432,6 +482,7 @@ void InputStream::handle_tick() {
   // While logged units await their commit, the next ones may wait in the ingest.
   const bool is_input_waiting = publisher_ && (!publisher_->waiting_units.empty() ||
                                                (has_logged_unit_ && !publisher_->uncommitted.empty()));
+  if (is_input_waiting) takeover_.record_backpressure(now);
   pause_timer_.advance_time(now, has_publisher(), is_input_waiting);
   const PauseRecord pause = pause_timer_.get_pause();
   const bool is_under_way = has_unit() || timeline_.expects_publisher;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "adapters/links/link_pool.h"
 #include "base/core/reference_frames.h"
 #include "channel/merge/merge_state.h"
@@ -25,6 +27,7 @@ class InputStream {
   void handle_message(Link& link, InputUnit message);
   void handle_message(Link& link, const ReferenceFrame& message);
   void handle_message(Link& link, const SuspendInput& message);
+  void handle_message(Link& link, const InputDeferred& message);
   void handle_message(Link& link, const EndInput& message);
   void close(const Link& link, const StreamKey& stream);
   void close_all(const Link& link);
@@ -60,6 +63,7 @@ class InputStream {
     /// Until then the session's first unit waits for its references and for Timeline::is_session_confirmed.
     Instant reference_deadline;
     PerSource<uint64_t> next_sequence;
+    std::optional<Instant> first_frame_deadline;
     SlidingWindow<Unit> waiting_units;
     /// Each precedes the waiting unit with its index.
     SlidingWindow<std::pair<uint64_t, SuspensionRecord>> waiting_suspensions;
@@ -88,6 +92,12 @@ class InputStream {
     StreamKey stream;
     Instant deadline;
   };
+  /// A request that would replace a publisher which is sending.
+  struct PendingTakeover {
+    Link* link = nullptr;
+    OpenInput request;
+    Instant deadline;
+  };
   struct SourceActivity {
     BacklogPacer pacer;
     /// How long the other source has been running without this one.
@@ -100,6 +110,7 @@ class InputStream {
   bool is_current(const Link& link, const StreamKey& stream) const {
     return publisher_ && publisher_->link == &link && publisher_->stream == stream;
   }
+  void open_input(Link& link, const OpenInput& message);
   /// Returns true if `stream` may add input. Input on the current stream closes the previous one.
   bool accept_input(const Link& link, const StreamKey& stream);
   void log_due_suspensions();
@@ -110,6 +121,8 @@ class InputStream {
     return !has_unit() && timeline_.previous_end.has_replaced_session(session_id);
   }
   bool awaits_session_confirmation() const;
+  /// Returns false while a takeover that starts with audio waits for its first frame, which may be earlier.
+  bool log_takeover_offset();
   /// Returns false if the first waiting unit must wait for the next one, which may confirm it as a jump.
   bool check_inherited_jump();
   Duration get_tolerated_step() const;
@@ -120,6 +133,8 @@ class InputStream {
   bool check_timestamp_order(const Unit& unit);
   /// Returns false if the unit ends the connection.
   bool admit_unit(Unit unit);
+  /// Does nothing if the log already rules out the units before `until`.
+  void log_gap(Source source, SourceTime until);
   void log_gap_of_other_source(Source source, SourceTime timestamp, Duration elapsed);
   /// Lets the last unit of each source form a bundle without a later unit of the other.
   void log_gaps_after_last_units();
@@ -147,6 +162,7 @@ class InputStream {
   /// The session's previous stream. Its units are admitted until `publisher_` sends one, so that a change of
   /// ingest causes no pause.
   std::optional<PreviousStream> previous_;
+  std::deque<PendingTakeover> pending_takeovers_;
   uint32_t highest_attempt_ = 0;
   Timeline timeline_;
   /// Of the latest unit that was rejected only because it reached get_timestamp_limit().

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/core/unit.h"
 
@@ -13,14 +14,22 @@ class TakeoverPolicy {
   static constexpr Duration timeout = 600ms;
 
   /// The current session has opened its stream at `now`.
-  explicit TakeoverPolicy(Instant now) : last_unit_time_(now), last_input_time_(now) {}
+  explicit TakeoverPolicy(Instant now)
+      : last_arrival_time_(now), last_unit_time_(now), last_input_time_(now) {}
 
   void record_unit(const Unit& unit, Instant now) {
-    last_unit_time_ = now;
+    last_arrival_time_ = last_unit_time_ = now;
     if (unit.has_flag(unit_flags::repeated)) return;
     longest_pause_ = std::max(longest_pause_, now - last_input_time_);
     last_input_time_ = now;
     backup_input_count_ = 0;
+  }
+
+  /// The session waits for the leader, which is no pause of its encoder.
+  void record_backpressure(Instant now) {
+    const Duration elapsed = now - std::exchange(last_unit_time_, now);
+    // Every unit awaits its commit briefly, which must not keep a session of repetitions from being replaced.
+    if (now - last_arrival_time_ >= timeout / 4) last_input_time_ += elapsed;
   }
 
   /// A backup has new frames from its encoder.
@@ -38,6 +47,8 @@ class TakeoverPolicy {
   bool is_takeover_near(Instant now) const { return now - last_unit_time_ >= timeout / 4; }
 
  private:
+  Instant last_arrival_time_;
+  /// The same, or the end of a later backpressure.
   Instant last_unit_time_;
   /// Of the last unit that was not a repetition.
   Instant last_input_time_;

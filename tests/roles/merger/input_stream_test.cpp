@@ -236,6 +236,55 @@ TEST_F(PausedInputTest, NextLeaderRejectsAnIsolatedJump) {
             (std::vector<RejectedRange>{{Source::video, RejectReason::timestamp_jump, 1, 2}}));
 }
 
+TEST_F(PausedInputTest, AudioPassesAFrameWithALongDuration) {
+  log.add_unit(Source::video, 0s, 8s, true);
+  for (int index = 0; index < 100; ++index) {
+    queue_unit(Source::audio, 50ms * index);
+    tick_for(50ms);
+  }
+  log.process_all();
+  EXPECT_GT(log.get_bundles(0).size(), 90);
+}
+
+TEST_F(PausedInputTest, RequestWhoseStreamClosesAtOnceReplacesNobody) {
+  send_frame(0s, unit_flags::keyframe);
+  input->handle_message(link, OpenInput{.stream = {.serial = 1}, .session = {.id = 2}});
+  input->close(link, {.serial = 1});
+  tick_for(200ms);
+  EXPECT_EQ(get_input().session_id, 1);
+  input->handle_message(link, OpenInput{.stream = {.serial = 2}, .session = {.id = 3}});
+  tick_for(200ms);
+  EXPECT_EQ(get_input().session_id, 3);
+}
+
+TEST_F(PausedInputTest, BackupWaitsWhileThePublisherWaitsForACommit) {
+  send_frame(0s, unit_flags::keyframe);
+  queue_unit(Source::video, 33ms);
+  input->admit_units();
+  {
+    const PeriodicTimer timer(host, 50ms, [&] { input->handle_tick(); });
+    simulation.run_for(2s);
+  }
+  const OpenInput request{.stream = {.serial = 1}, .session = {.id = 2}, .is_backup = true};
+  input->handle_message(link, request);
+  EXPECT_EQ(get_input().session_id, 1);
+  tick_for(1s);
+  input->handle_message(link, request);
+  EXPECT_EQ(get_input().session_id, 2);
+}
+
+TEST_F(PausedInputTest, TakeoverKeepsAKeyframeThatLagsItsAudio) {
+  send_frame(50s, unit_flags::keyframe);
+  input->close_all(link);
+  input->handle_message(link, OpenInput{.session = {.id = 2}});
+  next_sequence = {};
+  queue_unit(Source::audio, 300ms);
+  tick_for(100ms);
+  send_frame(0s, unit_flags::keyframe);
+  EXPECT_TRUE(get_input().rejected.empty());
+  EXPECT_EQ(get_input().sources.audio.next_sequence, 1);
+}
+
 TEST_F(PausedInputTest, AudioThatExceedsOneBundleIsRejected) {
   for (const Duration timestamp : {0ms, 2ms, 4ms, 6ms, 90ms})
     queue_unit(Source::audio, timestamp, 0, max_payload_size);
