@@ -85,8 +85,8 @@ class Viewer::Impl {
   void handle_message(const RenditionChange& change) { connection_rendition_ = change.rendition; }
 
   void handle_message(const BundlesSkipped& skipped) {
-    const bool starts_salvage = skipped.first_bundle < first_salvage_bundle &&
-                                skipped.end_bundle == get_live_salvage_start(skipped.first_bundle);
+    const bool starts_salvage =
+        skipped.first_bundle < first_salvage_bundle && skipped.end_bundle >= first_live_salvage_bundle;
     if (!(starts_salvage ? options_.accepts_salvage : options_.is_adaptive) || !connection_.is_accepted() ||
         skipped.first_bundle != next_index_ || skipped.end_bundle < next_index_) {
       return reject_server(fmt::format("received a skip from bundle={} to {} at bundle={}",

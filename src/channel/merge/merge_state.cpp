@@ -40,6 +40,10 @@ MergeState::MergeState(const ChannelConfig& config, LogIndex first_index, LogInd
       checkpoint_bundle_(outputs_.get_slowest_bundle()),
       first_checkpoint_packet_(snapshot.first_positions.audio) {
   const bool is_real_media = config.request.format == MediaFormat::h264_aac;
+  if (snapshot.has_retained_frames) {
+    frame_loader_.emplace();
+    retained_end_ = get_outputs().slowest_positions.video;
+  }
   for (size_t track = 0; track < config.tracks.size(); ++track) {
     if (config.tracks[track].source == Source::audio &&
         (is_real_media || config.tracks[track].stage.has_sentences()))
@@ -49,6 +53,10 @@ MergeState::MergeState(const ChannelConfig& config, LogIndex first_index, LogInd
 
 void MergeState::apply_record(const Record& record, std::vector<Release>& releases) {
   const LogIndex index = next_index_++;
+  if (frame_loader_) {
+    if (frame_loader_->add_record(config_, index, record)) return;
+    if (index == checkpoint_index_) std::exchange(frame_loader_, std::nullopt)->fill_buffers(buffers_);
+  }
   const auto* decision = std::get_if<DecisionRecord>(&record);
   if (decision != nullptr) buffers_.add_decision(*decision);
   if (const auto* unit = std::get_if<UnitRecord>(&record)) buffers_.add_unit(index, *unit);
@@ -67,6 +75,9 @@ void MergeState::apply_record(const Record& record, std::vector<Release>& releas
             leases_[value.track] = {value.epoch, value.processor};
           } else if constexpr (std::is_same_v<Type, CandidateRecord>) {
             leases_[value.track].candidate = value;
+          } else if constexpr (std::is_same_v<Type, RetainedFrameRecord>) {
+            buffers_.set_frame_index(value.frame.position, index);
+            retained_end_ = std::max(retained_end_, value.frame.position + 1);
           } else if constexpr (std::is_same_v<Type, TermStartRecord>) {
             for (TrackLease& lease : leases_) lease.inherited_candidate = std::exchange(lease.candidate, {});
           } else if constexpr (std::is_same_v<Type, CheckpointRecord>) {
@@ -114,6 +125,25 @@ void MergeState::drop_released_units() {
   }
 }
 
+std::vector<RetainedFrameRecord> MergeState::list_retained_frames() const {
+  std::vector<RetainedFrameRecord> records;
+  const auto& frames = buffers_.get_units().video;
+  const Position end =
+      std::min(get_outputs().slowest_positions.video, buffers_.get_min_watermark(Source::video));
+  for (Position position = frames.get_first(); position < end; ++position) {
+    RetainedFrameRecord& record =
+        records.emplace_back(RetainedFrameRecord{{position, frames[position].unit}});
+    if (record.frame.unit.has_flag(unit_flags::decode_only)) continue;
+    for (size_t track = 0; track < config_.tracks.size(); ++track) {
+      const TrackConfig& config = config_.tracks[track];
+      if (config.source != Source::video || !config.get_lane().contains(position)) continue;
+      record.decisions.push_back(buffers_.get_decision(track, position));
+      if (track == video_track) record.decisions.back().payload = {};
+    }
+  }
+  return records;
+}
+
 bool MergeState::is_checkpoint_due() const {
   return outputs_.get_slowest_bundle() >= checkpoint_bundle_ + checkpoint_bundle_interval ||
          next_index_ >= checkpoint_index_ + max_checkpoint_entry_interval;
@@ -131,6 +161,11 @@ CheckpointRecord MergeState::create_checkpoint(LogIndex commit_index) const {
     snapshot.first_positions[source] = first;
     if (units.contains(first)) checkpoint.replay_from = std::min(checkpoint.replay_from, units[first].index);
   }
+  const auto& frames = buffers_.get_units().video;
+  snapshot.has_retained_frames = frames.get_first() < retained_end_;
+  for (Position position = frames.get_first(); snapshot.has_retained_frames && position < frames.get_end();
+       ++position)
+    checkpoint.replay_from = std::min(checkpoint.replay_from, frames[position].index);
   snapshot.history_frame_count = buffers_.get_first_frame() - snapshot.first_positions.video;
   snapshot.first_positions.video = buffers_.get_first_frame();
   checkpoint.snapshot = encode_to_bytes(snapshot);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "channel/merge/frame_loader.h"
 #include "channel/merge/output_merger.h"
 
 namespace tracksplit {
@@ -25,6 +26,8 @@ struct ChannelSnapshot {
   std::vector<TrackLease> leases;
   /// The buffered frames before `first_positions.video`, which only new leases get.
   uint64_t history_frame_count = 0;
+  /// A RetainedFrameRecord has repeated one of the buffered frames.
+  bool has_retained_frames = false;
 };
 
 /// The deterministic state machine of a channel log: entries in, bundles out. Every replica that applies the
@@ -53,6 +56,8 @@ class MergeState {
   }
   void prefetch_next_bundle() const { outputs_.prefetch_next_bundle(buffers_); }
 
+  /// Returns the records that repeat the frames which are buffered only as references.
+  std::vector<RetainedFrameRecord> list_retained_frames() const;
   bool is_checkpoint_due() const;
   /// Returns the record to append as the next entry.
   CheckpointRecord create_checkpoint(LogIndex commit_index = {}) const;
@@ -77,6 +82,10 @@ class MergeState {
   /// Earlier packets are buffered only for stages without sentences. A checkpoint leaves them out, because a
   /// new leader would have to read seconds of every channel's log for them.
   Position first_checkpoint_packet_;
+  /// The position after the last frame that the log has repeated, or a later buffered one.
+  Position retained_end_{};
+  /// Set until the checkpoint, if its frames are not in log order.
+  std::optional<FrameLoader> frame_loader_;
 };
 
 }  // namespace tracksplit

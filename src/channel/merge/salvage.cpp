@@ -32,31 +32,38 @@ std::vector<Release> build_salvage(const ChannelConfig& config, const std::vecto
   return releases;
 }
 
-std::vector<Release> build_live_salvage(const ChannelConfig& config, const OutputProgress& progress,
-                                        const UnitWindows& units, BundleIndex origin) {
+RemainingUnits find_remaining_units(const OutputProgress& progress, const UnitWindows& units,
+                                    PerSource<SourceTime> gap_until, BundleIndex origin) {
   const auto has_flag = [&](Position frame, uint8_t flag) {
     return units.video.contains(frame) && units.video[frame].unit.has_flag(flag);
   };
   PerSource<Position> start = progress.slowest_positions;
   while (has_flag(start.video, unit_flags::decode_only)) ++start.video;
-  // The pairing depends only on timestamps, so it yields the bundles that any leader has released.
-  const auto find_end = [&] { return find_bundle_end(units, start, {SourceTime::max(), SourceTime::max()}); };
   BundleIndex bundle = 0;
   if (!progress.outputs.empty())
     bundle = std::ranges::min(progress.outputs, {}, &OutputCursor::next_bundle).next_bundle;
-  for (auto end = find_end(); end && bundle < origin; ++bundle, end = find_end()) start = *end;
-  if (!find_end()) return {};
-
-  std::vector<Unit> rest;
-  Position position = start.video;
-  while (position > units.video.get_first() && !has_flag(position, unit_flags::keyframe)) --position;
-  for (; position < units.video.get_end(); ++position) {
-    rest.push_back(units.video[position].unit);
-    if (position < start.video) rest.back().flags |= unit_flags::decode_only;
+  // The pairing depends only on timestamps, so it yields the bundles that any leader has released.
+  for (; bundle < origin; ++bundle) {
+    const auto end = find_bundle_end(units, start, gap_until);
+    if (!end) return {};
+    start = *end;
   }
-  for (position = start.audio; position < units.audio.get_end(); ++position)
-    rest.push_back(units.audio[position].unit);
-  return build_salvage(config, rest, get_live_salvage_start(origin));
+
+  RemainingUnits remaining;
+  if (units.video.contains(start.video)) {
+    Position position = start.video;
+    while (position > units.video.get_first() && !has_flag(position, unit_flags::keyframe)) --position;
+    for (; position < start.video; ++position)
+      remaining.references.emplace_back(units.video[position].unit).flags |= unit_flags::decode_only;
+  }
+  while (units.video.contains(start.video) || units.audio.contains(start.audio)) {
+    const bool is_video_next = !units.audio.contains(start.audio) ||
+                               (units.video.contains(start.video) &&
+                                units.video[start.video].index < units.audio[start.audio].index);
+    const Source source = is_video_next ? Source::video : Source::audio;
+    remaining.units.push_back(units[source][start[source]++].unit);
+  }
+  return remaining;
 }
 
 }  // namespace tracksplit

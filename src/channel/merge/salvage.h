@@ -4,14 +4,22 @@
 
 namespace tracksplit {
 
-/// Pairs `units`, which are source units in log order, into the bundles from `first_bundle` on. Every
+/// Pairs `units`, which are in order per source, into the bundles from `first_bundle` on. Every
 /// stage falls back, so privacy stages withhold their input. The result has no EndRelease.
 std::vector<Release> build_salvage(const ChannelConfig& config, const std::vector<Unit>& units,
                                    BundleIndex first_bundle = first_salvage_bundle);
 
-/// Returns the salvage of exactly the units that the bundles from `origin` on would hold, or nothing if there
-/// is none. `progress` is that of a checkpoint before `origin`, and `units` are all that its replay reads.
-std::vector<Release> build_live_salvage(const ChannelConfig& config, const OutputProgress& progress,
-                                        const UnitWindows& units, BundleIndex origin);
+/// The source units that an output lacks from one of its bundles on.
+struct RemainingUnits {
+  /// What the first of the frames depends on, as decode-only.
+  std::vector<Unit> references;
+  /// In log order.
+  std::vector<Unit> units;
+};
+
+/// `progress` is that of a checkpoint before the bundle `origin`, and `units` and `gap_until` are all that
+/// its replay reads. The result is empty if they do not determine the bundles before `origin`.
+RemainingUnits find_remaining_units(const OutputProgress& progress, const UnitWindows& units,
+                                    PerSource<SourceTime> gap_until, BundleIndex origin);
 
 }  // namespace tracksplit

@@ -32,6 +32,10 @@ class TrackBuffers {
   void add_grant(const GrantRecord& record);
   /// Keeps the frames from `history_start` to `position` only for the replays of new leases.
   void drop_frames_before(Position position, Position history_start);
+  /// The log has repeated the frame at `position` as the entry at `index`.
+  void set_frame_index(Position position, LogIndex index) {
+    if (units_.video.contains(position)) units_.video[position].index = index;
+  }
   void drop_before(Source source, Position position);
 
   void prefetch_members() const {

@@ -142,17 +142,8 @@ struct PublishWaiting {
 /// last copy, as fallback. Lost replicas may have output them, so they have indexes of their own.
 inline constexpr BundleIndex first_salvage_bundle = BundleIndex{1} << 48U;
 
-/// A live salvage continues an output from one of its bundles, its origin. Each origin has its own indexes.
+/// The salvages for live viewers start here; see WatchRequest::accepts_salvage.
 inline constexpr BundleIndex first_live_salvage_bundle = first_salvage_bundle + first_salvage_bundle / 2;
-inline constexpr BundleIndex max_live_salvage_bundle_count = BundleIndex{1} << 16U;
-inline constexpr BundleIndex live_salvage_origin_end = BundleIndex{1} << 31U;
-
-constexpr BundleIndex get_live_salvage_start(BundleIndex origin) {
-  return first_live_salvage_bundle + origin * max_live_salvage_bundle_count;
-}
-constexpr BundleIndex get_live_salvage_origin(BundleIndex index) {
-  return (index - first_live_salvage_bundle) / max_live_salvage_bundle_count;
-}
 
 struct Cursor {
   ChannelId incarnation = ChannelId::none;

@@ -141,12 +141,21 @@ struct PauseRecord {
   bool operator==(const PauseRecord&) const = default;
 };
 
+/// Repeats a frame that every output has released, and that later frames still depend on, so that retention
+/// can remove its UnitRecord. Only mergers of peer protocol 4 can replay a log that has one.
+struct RetainedFrameRecord {
+  static constexpr size_t base_field_count = 2;
+  UnitRecord frame;
+  /// The renderer's has no payload.
+  std::vector<DecisionRecord> decisions;
+};
+
 /// The order of alternatives is part of the stored format: add new ones at the end. A record of a later
 /// release is stored and replicated, and has no effect.
-using Record =
-    std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord, TimestampOffsetRecord,
-                 UnitRecord, RejectionRecord, GapRecord, GrantRecord, DecisionRecord, EndRecord,
-                 BarrierRecord, UnknownAlternative, CandidateRecord, SuspensionRecord, PauseRecord>;
+using Record = std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord,
+                            TimestampOffsetRecord, UnitRecord, RejectionRecord, GapRecord, GrantRecord,
+                            DecisionRecord, EndRecord, BarrierRecord, UnknownAlternative, CandidateRecord,
+                            SuspensionRecord, PauseRecord, RetainedFrameRecord>;
 
 struct LogEntry {
   Term term{};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roles/merger/frame_retention.h"
 #include "roles/merger/input_stream.h"
 #include "roles/merger/lease_driver.h"
 #include "roles/merger/lease_meter.h"
@@ -47,6 +48,11 @@ class ChannelLeader {
   }
   /// Logs and scatters what has arrived. Returns false if a replay is waiting for its link.
   bool process_input(bool can_admit);
+  /// Call it periodically.
+  void retain_frames(const Directory& directory) {
+    for (RetainedFrameRecord& record : frame_retention_.take_due_records(state_, directory))
+      append(std::move(record));
+  }
   /// Sends the acknowledgements and bundles that the commit index allows.
   void publish_committed();
   /// Adds what has happened since the previous call.
@@ -71,6 +77,7 @@ class ChannelLeader {
   OutputMeter output_meter_;
   DelayAttribution attribution_;
   LeaseMeter lease_meter_;
+  FrameRetention frame_retention_;
   OutputStreams outputs_;
   LeaseDriver leases_;
   InputStream input_;

@@ -107,6 +107,7 @@ void HostedChannel::handle_tick() {
   log_membership_change();
   leader_->get_leases().handle_tick(replica_.get_commit_index());
   leader_->get_input().handle_tick();
+  leader_->retain_frames(directory_);
   if (is_stopping_) leader_->get_input().end_stream();
   report_to_coordinator();
 }

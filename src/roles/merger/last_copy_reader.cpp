@@ -30,8 +30,9 @@ void LastCopyReader::read_next_chunk() {
               is_reading_ = false;
               next_index_ += suffix.entries.count;
               for (const LogEntry& entry : decode_entries(suffix.entries)) {
+                if (frames_.add_record(log_.get_config(), {}, entry.record)) continue;
                 if (const auto* record = std::get_if<UnitRecord>(&entry.record))
-                  units_.push_back(record->unit);
+                  packets_.push_back(record->unit);
                 if (const auto* end = std::get_if<EndRecord>(&entry.record))
                   has_stream_end_ = !end->is_interrupted;
               }
@@ -47,7 +48,9 @@ bool LastCopyReader::publish(const ChannelEntry& entry) {
       read_next_chunk();
       return false;
     }
-    salvage_ = build_salvage(log_.get_config(), std::exchange(units_, {}));
+    std::vector<Unit> units = std::exchange(frames_, {}).list_last_frames();
+    std::ranges::move(std::exchange(packets_, {}), std::back_inserter(units));
+    salvage_ = build_salvage(log_.get_config(), units);
   }
   const EndRelease end{entry.is_interrupted && !has_stream_end_};
   outputs_.set_truncated(is_partial_copy(entry, last_entry_.term, last_entry_.index) && !has_stream_end_);

@@ -32,7 +32,8 @@ class LastCopyReader {
   LogIndex next_index_;
   bool is_reading_ = false;
   bool has_stream_end_ = false;
-  std::vector<Unit> units_;
+  FrameLoader frames_;
+  std::vector<Unit> packets_;
   std::optional<std::vector<Release>> salvage_;
   Lifetime lifetime_;
 };

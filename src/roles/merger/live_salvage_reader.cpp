@@ -1,6 +1,7 @@
 #include "roles/merger/live_salvage_reader.h"
 
-#include "channel/merge/salvage.h"
+#include "channel/merge/merge_state.h"
+#include "protocol/peer/live_salvage.h"
 
 namespace tracksplit {
 namespace {
@@ -9,50 +10,89 @@ namespace {
 /// origin is at most one output delay old.
 constexpr BundleIndex max_origin_age = 4096;
 
+/// Returns the lowest bundle within max_origin_age of the log's end that has the remainder `origin`.
+BundleIndex resolve_origin(const StoredLog& log, BundleIndex origin) {
+  const auto index = log.find_checkpoint(first_salvage_bundle, log.get_last_index());
+  const BundleIndex end = index && *index != LogIndex{} ? log.get_checkpoint(*index).next_bundle : 0;
+  const BundleIndex lowest = end - std::min(end, max_origin_age);
+  return lowest + (origin - lowest) % LiveSalvageId::origin_modulus;
+}
+
 }  // namespace
 
 LiveSalvageReader::LiveSalvageReader(const StoredLog& log, BundleIndex origin,
                                      std::function<void()> on_readable)
-    : log_(log), origin_(origin), on_readable_(std::move(on_readable)) {
-  const std::optional<LogIndex> index = log.find_checkpoint(origin, log.get_last_index());
-  if (!index || log.find_checkpoint(origin + max_origin_age, log.get_last_index()) !=
-                    log.find_checkpoint(first_salvage_bundle, log.get_last_index())) {
-    salvage_.emplace();
+    : log_(log), origin_(resolve_origin(log, origin)), on_readable_(std::move(on_readable)) {
+  const std::optional<LogIndex> index = log.find_checkpoint(origin_, log.get_last_index());
+  for (const Source source : all_sources) {
+    const bool is_present = log.get_config().request.rates[source].is_present();
+    gap_until_[source] = is_present ? SourceTime::min() : SourceTime::max();
+  }
+  if (!index) {
+    remaining_.emplace();
   } else if (*index != LogIndex{}) {
     const CheckpointRecord& checkpoint = log.get_checkpoint(*index);
     auto snapshot = decode<ChannelSnapshot>(checkpoint.snapshot);
     progress_ = std::move(snapshot.outputs);
     next_index_ = checkpoint.replay_from;
-    for (const Source source : all_sources)
+    for (const Source source : all_sources) {
       units_[source] = SlidingWindow<LoggedUnit, Position>(snapshot.first_positions[source]);
+      gap_until_[source] = snapshot.input.sources[source].gap_until;
+    }
   }
 }
 
-const std::vector<Release>* LiveSalvageReader::read_salvage() {
-  if (salvage_) return &*salvage_;
-  if (is_reading_) return nullptr;
-  if (next_index_ <= log_.get_base_index() || next_index_ > log_.get_last_index()) {
-    salvage_ = build_live_salvage(log_.get_config(), progress_, std::exchange(units_, {}), origin_);
-    return &*salvage_;
+bool LiveSalvageReader::read_units() {
+  while (!remaining_ && !is_reading_) {
+    if (next_index_ > log_.get_base_index() && next_index_ <= log_.get_last_index()) {
+      is_reading_ = true;
+      log_.read(next_index_, history_chunk_size, ReadPriority::urgent,
+                lifetime_.guard_callback([this](const LogSuffix& suffix) {
+                  is_reading_ = false;
+                  add_entries(suffix.entries);
+                  on_readable_();
+                }));
+      continue;
+    }
+    for (const auto& [position, frame] : frames_.get_frames()) {
+      if (position == units_.video.get_end()) units_.video.push_back(frame);
+    }
+    frames_ = {};
+    remaining_ = find_remaining_units(progress_, std::exchange(units_, {}), gap_until_, origin_);
   }
-  is_reading_ = true;
-  log_.read(next_index_, history_chunk_size, ReadPriority::urgent,
-            lifetime_.guard_callback([this](const LogSuffix& suffix) {
-              is_reading_ = false;
-              add_entries(suffix.entries);
-              on_readable_();
-            }));
-  return nullptr;
+  return remaining_.has_value();
 }
 
 void LiveSalvageReader::add_entries(const EncodedEntries& entries) {
   // A failed read ends the salvage, because viewers wait for it.
-  next_index_ = entries.count == 0 ? LogIndex{} : next_index_ + entries.count;
+  if (entries.count == 0) next_index_ = {};
   for (const LogEntry& entry : decode_entries(entries)) {
+    const LogIndex index = next_index_++;
+    if (const auto* gap = std::get_if<GapRecord>(&entry.record))
+      gap_until_[gap->source] = std::max(gap_until_[gap->source], gap->until);
+    // A former leader may have ended a log that a later one has continued.
+    if (std::holds_alternative<EndRecord>(entry.record) && index <= log_.get_commit_index())
+      gap_until_ = {SourceTime::max(), SourceTime::max()};
     const auto* record = std::get_if<UnitRecord>(&entry.record);
-    if (record != nullptr && record->position == units_[record->unit.source].get_end())
-      units_[record->unit.source].push_back({record->unit});
+    if (!frames_.add_record(log_.get_config(), index, entry.record) && record != nullptr &&
+        record->position == units_.audio.get_end())
+      units_.audio.push_back({record->unit, index});
   }
+}
+
+BundleIndex LiveSalvageReader::find_start() const {
+  const uint64_t unit_count = std::min<uint64_t>(remaining_->units.size(), LiveSalvageId::max_unit_count);
+  return unit_count == 0 ? 0 : LiveSalvageId{origin_, unit_count}.get_first_bundle();
+}
+
+const std::vector<Release>& LiveSalvageReader::get_salvage(uint64_t unit_count) {
+  if (std::exchange(salvage_unit_count_, unit_count) == unit_count) return salvage_;
+  salvage_.clear();
+  if (unit_count == 0 || unit_count > remaining_->units.size()) return salvage_;
+  std::vector<Unit> units = remaining_->references;
+  std::ranges::copy(std::span(remaining_->units).first(unit_count), std::back_inserter(units));
+  return salvage_ =
+             build_salvage(log_.get_config(), units, LiveSalvageId{origin_, unit_count}.get_first_bundle());
 }
 
 }  // namespace tracksplit

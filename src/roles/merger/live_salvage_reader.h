@@ -1,20 +1,25 @@
 #pragma once
 
 #include "base/core/lifetime.h"
-#include "channel/merge/merge_state.h"
+#include "channel/merge/frame_loader.h"
+#include "channel/merge/salvage.h"
 #include "channel/replication/stored_log.h"
 
 namespace tracksplit {
 
-/// Builds the live salvage of one origin from a log that takes no more input. It includes uncommitted units,
-/// because a replica does not know which of its last ones have been acknowledged.
+/// Builds the live salvages of one origin from a log that takes no more input. They include uncommitted
+/// units, because a replica does not know which of its last ones have been acknowledged.
 class LiveSalvageReader {
  public:
-  /// `on_readable` runs when a read has finished.
+  /// `origin` is that of a LiveSalvageId. `on_readable` runs when a read has finished.
   LiveSalvageReader(const StoredLog& log, BundleIndex origin, std::function<void()> on_readable);
 
-  /// Returns null while it is still reading. The result is empty if the log has no unit from the origin on.
-  const std::vector<Release>* read_salvage();
+  /// Returns false while it is still reading. The other methods require true.
+  bool read_units();
+  /// Returns the first bundle of the longest salvage, or zero if the log has no unit from the origin on.
+  BundleIndex find_start() const;
+  /// The result is empty if the log has fewer units.
+  const std::vector<Release>& get_salvage(uint64_t unit_count);
 
  private:
   void add_entries(const EncodedEntries& entries);
@@ -24,9 +29,14 @@ class LiveSalvageReader {
   std::function<void()> on_readable_;
   OutputProgress progress_;
   UnitWindows units_;
+  FrameLoader frames_;
+  PerSource<SourceTime> gap_until_;
   LogIndex next_index_{1};
   bool is_reading_ = false;
-  std::optional<std::vector<Release>> salvage_;
+  std::optional<RemainingUnits> remaining_;
+  /// The latest result of get_salvage.
+  uint64_t salvage_unit_count_ = 0;
+  std::vector<Release> salvage_;
   Lifetime lifetime_;
 };
 

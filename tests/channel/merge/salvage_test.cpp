@@ -46,6 +46,53 @@ TEST(Salvage, StartsAtAKeyframeAndMarksEveryUnit) {
   EXPECT_EQ(sequences.audio, (std::vector<uint64_t>{0, 1, 2, 3}));
 }
 
+TEST(Salvage, LiveSalvageHoldsTheUnitsOfTheBundlesFromItsOrigin) {
+  ChannelLogBuilder log;
+  UnitWindows units;
+  for (Duration time{}; time < 1s; time += 10ms) {
+    if (time % 30ms == 0ms && (time < 300ms || time > 500ms))
+      log.add_unit(Source::video, time, 30ms, time % 240ms == 0ms);
+    if (time % 20ms == 0ms) log.add_unit(Source::audio, time, 20ms);
+  }
+  for (const Record& record : log.records) {
+    const Unit& unit = std::get<UnitRecord>(record).unit;
+    units[unit.source].push_back({unit, LogIndex(units.video.size() + units.audio.size())});
+  }
+  log.append(EndRecord{});
+  log.process_all();
+  const auto list_timestamps = [](const std::vector<Release>& releases, BundleIndex first_bundle) {
+    PerSource<std::vector<SourceTime>> timestamps;
+    for (const Release& release : releases) {
+      const auto* video = std::get_if<VideoRelease>(&release);
+      if (video != nullptr && video->bundle >= first_bundle && !video->video.frames.empty()) {
+        EXPECT_TRUE(first_bundle < first_salvage_bundle || !timestamps.video.empty() ||
+                    video->video.is_independent());
+        timestamps.video.push_back(video->timestamp);
+      }
+      const auto* audio = std::get_if<AudioRelease>(&release);
+      if (audio == nullptr || audio->bundle < first_bundle || audio->output_index != 0) continue;
+      for (const OutputUnit& packet : audio->audio.packets) timestamps.audio.push_back(packet.unit.timestamp);
+    }
+    return timestamps;
+  };
+  for (BundleIndex origin = 0; origin <= log.get_bundles(0).size(); ++origin) {
+    auto [salvaged, remaining] =
+        find_remaining_units({}, units, {SourceTime::max(), SourceTime::max()}, origin);
+    std::ranges::move(remaining, std::back_inserter(salvaged));
+    EXPECT_EQ(list_timestamps(build_salvage(log.config, salvaged), first_salvage_bundle),
+              list_timestamps(log.releases, origin))
+        << "origin=" << origin;
+  }
+}
+
+TEST(Salvage, CopyThatLacksAFrameBeforeTheOriginRepeatsNoPacket) {
+  // The viewer's bundle 0 had both packets, and a frame that this copy lacks.
+  UnitWindows units;
+  for (const Duration timestamp : {0ms, 20ms})
+    units.audio.push_back({{.source = Source::audio, .timestamp = SourceTime(timestamp)}});
+  EXPECT_TRUE(find_remaining_units({}, units, {SourceTime::min(), SourceTime::min()}, 1).units.empty());
+}
+
 TEST(Salvage, WithholdsTheInputOfPrivacyStages) {
   ChannelConfig config = ChannelLogBuilder::make_config();
   for (const TrackIndex track : {video_track, ChannelLogBuilder::denoise})

@@ -1,0 +1,38 @@
+#include "channel/merge/frame_loader.h"
+
+namespace tracksplit {
+
+bool FrameLoader::add_record(const ChannelConfig& config, LogIndex index, const Record& record) {
+  const auto add_decision = [this](const DecisionRecord& decision) {
+    decisions_[{decision.track == video_track, decision.track, decision.position}] = decision;
+  };
+  const auto* decision = std::get_if<DecisionRecord>(&record);
+  if (decision != nullptr && config.tracks[decision->track].source == Source::video) {
+    add_decision(*decision);
+    return true;
+  }
+  const auto* frame = std::get_if<UnitRecord>(&record);
+  if (const auto* retained = std::get_if<RetainedFrameRecord>(&record)) {
+    std::ranges::for_each(retained->decisions, add_decision);
+    frame = &retained->frame;
+  }
+  if (frame == nullptr || frame->unit.source != Source::video) return false;
+  frames_[frame->position] = {frame->unit, index};
+  return true;
+}
+
+std::vector<Unit> FrameLoader::list_last_frames() const {
+  auto first = frames_.end();
+  while (first != frames_.begin() && (first == frames_.end() || std::prev(first)->first + 1 == first->first))
+    --first;
+  std::vector<Unit> frames;
+  for (; first != frames_.end(); ++first) frames.push_back(first->second.unit);
+  return frames;
+}
+
+void FrameLoader::fill_buffers(TrackBuffers& buffers) const {
+  for (const auto& [position, frame] : frames_) buffers.add_unit(frame.index, {position, frame.unit});
+  for (const auto& [key, decision] : decisions_) buffers.add_decision(decision);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "protocol/client/client_messages.h"
+
+namespace tracksplit {
+
+/// Names the salvage that continues an output at one of its bundles, the origin. Copies of a log differ in
+/// their length, and the last units pair differently without their successors. The bundle indexes therefore
+/// encode both the origin and the length, so that each index has one content.
+struct LiveSalvageId {
+  static constexpr uint64_t origin_modulus = uint64_t{1} << 19U;
+  static constexpr uint64_t max_bundle_count = uint64_t{1} << 14U;
+  /// Leaves an index for the final bundle.
+  static constexpr uint64_t max_unit_count = max_bundle_count - 2;
+
+  /// Only its remainder by origin_modulus is encoded, because it is close to the end of the log.
+  BundleIndex origin = 0;
+  /// A subscription with zero gets no bundle, and the merger's OutputEnded::live_salvage_start.
+  uint64_t unit_count = 0;
+
+  static LiveSalvageId decode_index(BundleIndex index) {
+    const uint64_t number = (index - first_live_salvage_bundle) / max_bundle_count;
+    return {number / max_bundle_count, number % max_bundle_count};
+  }
+  BundleIndex get_first_bundle() const {
+    return first_live_salvage_bundle +
+           (origin % origin_modulus * max_bundle_count + unit_count) * max_bundle_count;
+  }
+};
+
+}  // namespace tracksplit
