@@ -28,4 +28,16 @@ const ChannelEntry* find_last_continuation(const View& view, const std::string& 
   return last;
 }
 
+/// Returns the highest incarnation that `later` continues, or null.
+template <class View>
+const ChannelEntry* find_previous_incarnation(const View& view, ChannelId later) {
+  auto item = view.get_channels().find(later);
+  if (item == view.get_channels().end()) return nullptr;
+  const ChannelEntry& successor = item->second;
+  while (item != view.get_channels().begin() && successor.is_continuation_of((--item)->first)) {
+    if (item->second.name == successor.name) return &item->second;
+  }
+  return nullptr;
+}
+
 }  // namespace tracksplit

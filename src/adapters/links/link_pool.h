@@ -16,6 +16,7 @@ class Link {
   LinkId get_id() const { return id_; }
   NodeId get_peer() const { return peer_.node; }
   Role get_peer_role() const { return peer_.role; }
+  uint16_t get_peer_version() const { return peer_.version; }
   const PeerPermissions& get_permissions() const { return permissions_; }
   bool is_dialed() const { return is_dialed_; }
   /// The peer has identified itself and is not silent.

@@ -22,14 +22,19 @@ bool has_marks(const NamedRendition& named) {
 
 }  // namespace
 
-HlsStream::HlsStream(Connector connect, std::string channel_name, ChangeHandler on_change)
+HlsStream::HlsStream(Connector connect, std::string channel_name, ChangeHandler on_change,
+                     ChannelId incarnation)
     : connect_(std::move(connect)),
       channel_name_(std::move(channel_name)),
-      on_change_(std::move(on_change)) {}
+      on_change_(std::move(on_change)),
+      requested_incarnation_(incarnation) {}
 
 void HlsStream::start_packaging() {
   apply_change([this] {
-    connections_.push_back(open_connection({.channel = channel_name_}, [this](const Frame& frame) {
+    WatchRequest probe{.channel = channel_name_};
+    if (requested_incarnation_ != ChannelId::none)
+      probe.cursor = Cursor{requested_incarnation_, latest_join_bundle};
+    connections_.push_back(open_connection(probe, [this](const Frame& frame) {
       dispatch_frame<WatchAccepted, FeedDescription, Bundle, WatchEnded>(
           frame, [this](const auto& message) { handle_probe_message(message); });
     }));
@@ -91,6 +96,8 @@ void HlsStream::handle_probe_message(const WatchAccepted& accepted) {
     return handle_error({ErrorCode::invalid_request, "the channel does not carry H.264 and AAC"});
   }
   probed_incarnation_ = accepted.cursor.incarnation;
+  if (requested_incarnation_ != ChannelId::none && probed_incarnation_ != requested_incarnation_)
+    handle_error({ErrorCode::unknown_channel, "no running merger serves this incarnation"});
 }
 
 void HlsStream::handle_probe_message(const FeedDescription& description) {

@@ -10,7 +10,7 @@
 
 namespace tracksplit {
 
-/// The renditions of a channel's current incarnation. It starts far enough in the past to have every segment
+/// The renditions of one incarnation of a channel. It starts far enough in the past to have every segment
 /// that another edge's playlist lists, so a cache or a player can change edges at any request.
 ///
 /// One thread packages it. Others call its const methods while they hold the result of lock_for_reading.
@@ -23,7 +23,9 @@ class HlsStream {
   /// Opens a viewer connection that needs no token. It may throw std::system_error.
   using Connector = std::function<std::unique_ptr<Connection>()>;
 
-  HlsStream(Connector connect, std::string channel_name, ChangeHandler on_change);
+  /// Without `incarnation`, it packages the one that a new viewer gets.
+  HlsStream(Connector connect, std::string channel_name, ChangeHandler on_change,
+            ChannelId incarnation = ChannelId::none);
 
   void start_packaging();
   void advance_time(Duration elapsed_time);
@@ -72,6 +74,7 @@ class HlsStream {
   Connector connect_;
   std::string channel_name_;
   ChangeHandler on_change_;
+  const ChannelId requested_incarnation_;
   ChannelId probed_incarnation_ = ChannelId::none;
   ChannelId incarnation_ = ChannelId::none;
   FeedDescription description_;

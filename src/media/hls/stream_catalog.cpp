@@ -22,14 +22,19 @@ std::shared_ptr<StreamCatalog::Entry> StreamCatalog::get_entry(const std::string
                                                                ChannelId incarnation, Instant now) {
   const std::lock_guard lock(mutex_);
   std::shared_ptr<Entry> entry;
-  bool is_match = false;
-  for (auto [item, end] = entries_.equal_range(channel_name); item != end && !is_match; ++item) {
-    entry = item->second;
-    is_match = incarnation != ChannelId::none && entry->incarnation == incarnation;
+  for (auto [item, end] = entries_.equal_range(channel_name); item != end; ++item) {
+    const Entry& candidate = *item->second;
+    if (incarnation == ChannelId::none) {
+      if (candidate.is_default) entry = item->second;
+    } else if (candidate.incarnation == incarnation || candidate.requested_incarnation == incarnation) {
+      entry = item->second;
+      break;
+    }
   }
   // Only the edge knows whether a finished stream has a successor.
-  if (entry == nullptr || (!is_match && entry->is_finished && now - entry->start_time >= restart_interval))
-    entry = add_entry(channel_name, now);
+  if (entry == nullptr ||
+      (incarnation == ChannelId::none && entry->is_finished && now - entry->start_time >= restart_interval))
+    entry = add_entry(channel_name, incarnation, now);
   if (entry != nullptr) entry->last_request_time = now;
   return entry;
 }
@@ -54,7 +59,8 @@ std::vector<std::string> StreamCatalog::get_other_edges() const {
   return other_edges_;
 }
 
-std::shared_ptr<StreamCatalog::Entry> StreamCatalog::add_entry(const std::string& channel_name, Instant now) {
+std::shared_ptr<StreamCatalog::Entry> StreamCatalog::add_entry(const std::string& channel_name,
+                                                               ChannelId incarnation, Instant now) {
   // Requests for names that are not live must not use up the limit.
   if (entries_.size() >= max_stream_count_) {
     std::erase_if(entries_, [this](const auto& item) {
@@ -66,14 +72,18 @@ std::shared_ptr<StreamCatalog::Entry> StreamCatalog::add_entry(const std::string
   }
   if (entries_.size() >= max_stream_count_) return nullptr;
   auto entry = std::make_shared<Entry>();
+  entry->requested_incarnation = incarnation;
+  entry->is_default = incarnation == ChannelId::none;
   entry->start_time = now;
   entry->stream = std::make_unique<HlsStream>(
-      connect_, channel_name, [this, &changed = *entry](const NamedRendition* rendition) {
+      connect_, channel_name,
+      [this, &changed = *entry](const NamedRendition* rendition) {
         changed.incarnation = changed.stream->get_incarnation();
         changed.is_finished = changed.stream->is_finished();
         changed.has_failed = changed.stream->get_error().has_value();
         on_change_(changed, rendition != nullptr ? rendition->name : "");
-      });
+      },
+      incarnation);
   entries_.emplace(channel_name, entry);
   runtime_.post([entry] { entry->stream->start_packaging(); });
   return entry;
@@ -86,9 +96,15 @@ void StreamCatalog::expire_entries() {
   for (auto item = entries_.begin(); item != entries_.end();) {
     const bool is_referenced = item->second.use_count() > 1;
     const Entry& entry = *visited.emplace_back(item->second);
-    const auto previous = item == entries_.begin() ? entries_.end() : std::prev(item);
-    const bool is_duplicate = previous != entries_.end() && previous->first == item->first &&
-                              previous->second->incarnation == entry.incarnation;
+    const auto original = std::find_if(entries_.lower_bound(item->first), item, [&](const auto& other) {
+      return other.second->incarnation == entry.incarnation && !other.second->has_failed;
+    });
+    const bool is_duplicate = original != item && entry.incarnation != ChannelId::none;
+    if (is_duplicate && !is_referenced) {
+      original->second->is_default |= entry.is_default;
+      original->second->last_request_time =
+          std::max(original->second->last_request_time, entry.last_request_time);
+    }
     const bool has_failed = entry.has_failed && runtime_.now() - entry.start_time >= restart_interval;
     const bool is_unused = runtime_.now() - entry.last_request_time >= unused_stream_timeout;
     // A failed stream has no connections, so any thread may destroy it.

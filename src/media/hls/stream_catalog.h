@@ -19,6 +19,9 @@ class StreamCatalog {
     std::atomic<bool> is_finished = false;
     std::atomic<bool> has_failed = false;
     /// Guarded by the catalog's mutex.
+    ChannelId requested_incarnation = ChannelId::none;
+    /// It answers requests that name no incarnation.
+    bool is_default = false;
     Instant start_time;
     Instant last_request_time;
   };
@@ -37,7 +40,7 @@ class StreamCatalog {
   std::vector<std::string> get_other_edges() const;
 
  private:
-  std::shared_ptr<Entry> add_entry(const std::string& channel_name, Instant now);
+  std::shared_ptr<Entry> add_entry(const std::string& channel_name, ChannelId incarnation, Instant now);
   void expire_entries();
 
   Runtime& runtime_;
@@ -45,7 +48,7 @@ class StreamCatalog {
   const size_t max_stream_count_;
   const ChangeHandler on_change_;
   mutable std::mutex mutex_;
-  /// By channel name, oldest incarnation first.
+  /// By channel name, oldest entry first.
   std::multimap<std::string, std::shared_ptr<Entry>> entries_;
   std::shared_ptr<const AccessRules> rules_ = std::make_shared<AccessRules>();
   std::vector<std::string> other_edges_;

@@ -5,9 +5,13 @@
 #include <set>
 
 #include "base/wire/frame.h"
+#include "protocol/client/client_messages.h"
 #include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
+
+/// As Cursor::next_bundle on an internal viewer connection: the latest join point of that incarnation.
+inline constexpr BundleIndex latest_join_bundle = first_salvage_bundle - 1;
 
 /// Precedes the first bundle of each incarnation on an internal viewer connection.
 struct FeedDescription {

@@ -174,9 +174,17 @@ struct SubscribeAccepted {
   std::vector<std::string> languages;
   /// By output: what it adds to VideoPart::hold_time. Empty if no output is delayed.
   std::vector<Duration> output_delays;
-  /// If the subscription starts early for a delayed output: the bundle after the latest join point. New
-  /// viewers wait until the edge has reached it.
+  /// If the subscription starts early for a delay: the bundle after the latest join point. New viewers wait
+  /// until the edge has reached it, or a bundle that is not due.
   BundleIndex backlog_end = 0;
+  Duration playout_delay{};
+};
+
+/// From a merger: the subscription has all the committed bundles that this merger holds.
+struct OutputCaughtUp {
+  static constexpr MessageType type = 340;
+  static constexpr uint16_t min_protocol_version = 4;
+  StreamKey stream;
 };
 
 /// Sent once per bundle, in order, before the bundle's first AudioPart.

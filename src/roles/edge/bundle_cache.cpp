@@ -11,9 +11,10 @@
 namespace tracksplit {
 namespace {
 
-/// Beyond either limit, released bundles are evicted even if new viewers then wait for the next join point.
+/// Beyond either limit on the released bundles, they are evicted even if new viewers then wait for the next
+/// join point. The channel's delays and rates bound the others.
 constexpr size_t max_byte_count = 64 * 1024 * 1024;
-constexpr size_t max_entry_count = 8192;
+constexpr size_t max_entry_count = 32768;
 constexpr size_t audio_offset = frame_header_size + sizeof(BundleIndex);
 
 void withhold_pictures(BundleVideo& video) {
@@ -49,15 +50,17 @@ const Bytes& BundleCache::Entry::get_video(RenditionIndex rendition) const {
   return other_videos[rendition == all_renditions ? 0 : std::min<size_t>(rendition, other_videos.size() - 1)];
 }
 
-size_t BundleCache::Entry::get_video_size() const {
+size_t BundleCache::Entry::get_size() const {
   size_t size = video.size();
   for (const Bytes& other : other_videos) size += other.size();
+  for (const Bytes& prefix : frame_prefixes) size += prefix.size();
   return size;
 }
 
 BundleCache::BundleCache(BundleIndex first_index, size_t output_count, MediaFormat format)
     : format_(format),
       first_index_(first_index),
+      released_end_(first_index),
       outputs_(output_count, {first_index, first_index, first_index == 0 ? 0 : no_join_point}) {}
 
 void BundleCache::set_output_delays(const std::vector<Duration>& delays, BundleIndex backlog_end) {
@@ -78,10 +81,12 @@ bool BundleCache::add_video(const EncodedVideoPart& part, Instant now) {
               .is_join_point = part.is_join_point,
               .frame_prefixes = std::vector<Bytes>(outputs_.size())};
   split_video(entry, part);
+  // No later join point is due.
+  if (part.hold_time > 0us) backlog_end_ = std::min(backlog_end_, part.index);
   for (RenditionIndex index = 0; index < max_rendition_count && !entry.has_replay; ++index)
     video_sizes_[index] += entry.get_video(index).size();
   video_duration_ += entry.frame_duration;
-  byte_count_ += entries_.emplace_back(std::move(entry)).get_video_size();
+  byte_count_ += entries_.emplace_back(std::move(entry)).get_size();
   for (size_t index = 0; index < outputs_.size() && part.is_join_point; ++index) {
     // The cache's first join point applies before its release, because new viewers have no earlier one.
     if (outputs_[index].join_point == no_join_point ||
@@ -131,6 +136,22 @@ bool BundleCache::add_audio(const EncodedAudioPart& part) {
   return true;
 }
 
+void BundleCache::advance_release_time(BundleIndex index, Instant time) {
+  if (index >= first_index_ && time < get_entry(index).release_time)
+    entries_[index - first_index_].release_time = time;
+}
+
+bool BundleCache::limit_release_times(Instant time) {
+  if (time >= max_release_time_) return false;
+  max_release_time_ = time;
+  return true;
+}
+
+Instant BundleCache::get_final_release_time(BundleIndex index) const {
+  return get_release_time(get_entry(index),
+                          std::ranges::max_element(output_delays_) - output_delays_.begin());
+}
+
 bool BundleCache::release_bundles(size_t output_index, Instant now) {
   Output& output = outputs_[output_index];
   TRACKSPLIT_CHECK(first_index_ <= output.released_end && output.received_end <= get_video_end());
@@ -158,18 +179,21 @@ std::optional<Instant> BundleCache::get_next_release_time() const {
 void BundleCache::evict_bundles(Instant now, Duration duration) {
   const BundleIndex released_end = std::ranges::min(outputs_, {}, &Output::released_end).released_end;
   const BundleIndex join_point = std::ranges::min(outputs_, {}, &Output::join_point).join_point;
+  for (; released_end_ < released_end; ++released_end_)
+    released_byte_count_ += get_entry(released_end_).get_size();
   for (; first_index_ < released_end; ++first_index_, entries_.pop_front()) {
     const Entry& entry = entries_.front();
     const bool is_expired = first_index_ < join_point && entry.last_release_time + duration <= now;
-    if (!is_expired && byte_count_ <= max_byte_count && entries_.size() <= max_entry_count) return;
-    byte_count_ -= entry.get_video_size();
+    if (!is_expired && released_byte_count_ <= max_byte_count &&
+        released_end - first_index_ <= max_entry_count)
+      return;
+    byte_count_ -= entry.get_size();
+    released_byte_count_ -= entry.get_size();
     for (RenditionIndex index = 0; index < max_rendition_count && !entry.has_replay; ++index)
       video_sizes_[index] -= entry.get_video(index).size();
     video_duration_ -= entry.frame_duration;
-    for (size_t index = 0; index < outputs_.size(); ++index) {
-      byte_count_ -= entry.frame_prefixes[index].size();
+    for (size_t index = 0; index < outputs_.size(); ++index)
       outputs_[index].prefix_size -= entry.frame_prefixes[index].size();
-    }
   }
   TRACKSPLIT_CHECK(!entries_.empty() || byte_count_ == 0);
 }

@@ -49,7 +49,7 @@ class BundleCache {
     Bytes get_audio(size_t output_index) const;
     /// A bundle without `rendition` has its lowest one instead.
     const Bytes& get_video(RenditionIndex rendition) const;
-    size_t get_video_size() const;
+    size_t get_size() const;
   };
 
   BundleCache(BundleIndex first_index, size_t output_count, MediaFormat format);
@@ -62,6 +62,12 @@ class BundleCache {
   bool add_video(const EncodedVideoPart& part, Instant now);
   bool add_audio(const EncodedAudioPart& part);
 
+  /// A duplicate's hold time may have been less delayed on its way.
+  void advance_release_time(BundleIndex index, Instant time);
+  /// No bundle is due later than `time`, apart from its output's delay. Returns whether that is news.
+  bool limit_release_times(Instant time);
+  /// When the most delayed output releases the bundle.
+  Instant get_final_release_time(BundleIndex index) const;
   /// Releases the output's complete bundles that are due, in order. Returns whether there were any.
   bool release_bundles(size_t output_index, Instant now);
   std::optional<Instant> get_next_release_time() const;
@@ -108,7 +114,8 @@ class BundleCache {
   };
 
   Instant get_release_time(const Entry& entry, size_t output_index) const {
-    return entry.release_time + (output_delays_.empty() ? 0us : output_delays_[output_index]);
+    return std::min(entry.release_time, max_release_time_) +
+           (output_delays_.empty() ? 0us : output_delays_[output_index]);
   }
   /// Fills in the entry's video.
   void split_video(Entry& entry, const EncodedVideoPart& part);
@@ -116,10 +123,14 @@ class BundleCache {
   const MediaFormat format_;
   RenditionIndex lowest_rendition_ = best_rendition;
   BundleIndex first_index_;
+  /// As of the last eviction: the end of the bundles that all outputs have released, and their size.
+  BundleIndex released_end_;
+  size_t released_byte_count_ = 0;
   std::deque<Entry> entries_;
   std::vector<Output> outputs_;
   std::vector<Duration> output_delays_;
   BundleIndex backlog_end_ = 0;
+  Instant max_release_time_ = Instant::max();
   size_t byte_count_ = 0;
   /// Sums over `entries_`; the first by rendition.
   std::array<size_t, max_rendition_count> video_sizes_{};

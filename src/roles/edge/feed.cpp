@@ -9,6 +9,10 @@ namespace {
 
 /// A replay feed of a high-bitrate channel ends early, at about this size.
 constexpr size_t max_replay_byte_count = 2 * 1024 * 1024;
+/// A longer gap between two release times may come from a pause of this edge or of its link.
+constexpr Duration max_release_gap = 500ms;
+/// By then the link's backlog has arrived.
+constexpr Duration recheck_delay = 500ms;
 
 }  // namespace
 
@@ -20,18 +24,22 @@ Feed::Feed(Runtime& runtime, ChannelId channel, std::optional<BundleRange> range
       last_progress_time_(runtime.get_observed_time()),
       release_timer_(runtime.create_timer([this] { release_bundles(); })) {}
 
-Subscribe Feed::make_subscription(uint64_t serial) const {
+Subscribe Feed::make_subscription(uint64_t serial) {
   Subscribe subscription{.stream = {channel_, serial}};
   if (range_) {
     subscription.first_bundle = range_->first;
     subscription.end_bundle = range_->end;
   }
   if (cache_) subscription.first_bundle = cache_->get_complete_end();
-  if (cache_ && !cache_->get_output_delays().empty()) {
+  if (const auto recheck = std::exchange(recheck_, std::nullopt);
+      recheck && cache_->get_first_index() <= recheck->first_bundle) {
+    subscription.first_bundle = std::min(*subscription.first_bundle, recheck->first_bundle);
+  } else if (cache_ && !cache_->get_output_delays().empty()) {
     // Otherwise the other outputs would wait for seconds of parts that the cache already has.
     for (size_t index = 0; index < languages_.size(); ++index)
       subscription.next_bundles.push_back(cache_->get_received_end(index));
   }
+  requested_bundle_ = subscription.first_bundle;
   return subscription;
 }
 
@@ -40,7 +48,7 @@ void Feed::handle_message(const SubscribeAccepted& accepted) {
   if (output_count == 0 || output_count > max_output_count) {
     throw ProtocolError(fmt::format("output_count={} is not from 1 to {}", output_count, max_output_count));
   }
-  const BundleIndex expected_index = make_subscription(0).first_bundle.value_or(accepted.first_bundle);
+  const BundleIndex expected_index = requested_bundle_.value_or(accepted.first_bundle);
   if (accepted.first_bundle != expected_index) {
     throw ProtocolError(
         fmt::format("accepted first_bundle={} instead of {}", accepted.first_bundle, expected_index));
@@ -52,6 +60,7 @@ void Feed::handle_message(const SubscribeAccepted& accepted) {
     if (accepted.output_delays[index] > 0us) delayed_suspension_reasons_.try_emplace(index);
   }
   format_ = accepted.format;
+  playout_delay_ = accepted.playout_delay;
   languages_ = accepted.languages;
   notify_all_readers();
 }
@@ -59,7 +68,8 @@ void Feed::handle_message(const SubscribeAccepted& accepted) {
 void Feed::handle_message(const EncodedVideoPart& part) {
   if (!cache_) throw ProtocolError("a video part precedes SubscribeAccepted");
   if (range_ && part.index >= range_->end) return;
-  if (!cache_->add_video(part, runtime_.now())) return;
+  if (!cache_->add_video(part, runtime_.now())) return handle_duplicate(part);
+  if (!range_) detect_delayed_part(part.index);
   const std::optional<Instant> previous_time = std::exchange(last_bundle_time_, runtime_.now());
   if (previous_time && !range_) gaps_.add_sample(runtime_.now() - *previous_time);
   if (part.is_join_point) {
@@ -69,6 +79,31 @@ void Feed::handle_message(const EncodedVideoPart& part) {
   }
   if (range_ && cache_->get_byte_count() > max_replay_byte_count) range_->end = part.index + 1;
   handle_progress();
+}
+
+void Feed::handle_duplicate(const EncodedVideoPart& part) {
+  if (playout_delay_ == 0us && cache_->get_output_delays().empty()) return;
+  cache_->advance_release_time(part.index, runtime_.now() + part.hold_time);
+  if (part.index != advanced_range_.end) advanced_range_.first = part.index;
+  advanced_range_.end = part.index + 1;
+  release_timer_->start_at(runtime_.now());
+}
+
+void Feed::detect_delayed_part(BundleIndex index) {
+  if (recheck_ || index == cache_->get_first_index()) return;
+  const BundleCache::Entry& previous = cache_->get_entry(index - 1);
+  const Duration gap =
+      cache_->get_entry(index).release_time - previous.release_time - previous.frame_duration;
+  const Instant time = runtime_.now() + recheck_delay;
+  if (gap > max_release_gap && cache_->get_final_release_time(index) > time + recheck_delay)
+    recheck_ = {index, time};
+}
+
+void Feed::precede_feed(const Feed& successor) {
+  const BundleCache* next = successor.get_cache();
+  if (cache_ && next != nullptr && next->get_first_index() < next->get_video_end() &&
+      cache_->limit_release_times(next->get_entry(next->get_first_index()).release_time))
+    release_timer_->start_at(runtime_.now());
 }
 
 void Feed::handle_message(const EncodedAudioPart& part) {
@@ -105,6 +140,8 @@ const std::string& Feed::get_suspension_reason(size_t output_index) const {
 
 void Feed::handle_message(const OutputEnded& ended) {
   if (!cache_) throw ProtocolError("OutputEnded precedes SubscribeAccepted");
+  // The next subscription brings the end again.
+  if (recheck_) return;
   is_ended_ = true;
   is_interrupted_ = ended.is_interrupted;
   has_salvage_ = ended.has_salvage;
@@ -174,6 +211,13 @@ uint32_t Feed::count_viewers() const {
   add_readers(part_readers_);
   std::ranges::for_each(output_readers_, add_readers);
   return viewer_count;
+}
+
+bool Feed::has_released_bundle() const {
+  for (size_t index = 0; index < languages_.size(); ++index) {
+    if (cache_->get_released_end(index) > 0) return true;
+  }
+  return false;
 }
 
 bool Feed::is_incomplete() const {

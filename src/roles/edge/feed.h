@@ -21,10 +21,10 @@ class FeedReader
 
 /// What the directory and the links say about a feed's channel.
 struct FeedStatus {
-  /// The latest incarnation of the name, if that is a newer one.
+  /// The next incarnation of the timeline, if there is one.
   ChannelId successor = ChannelId::none;
-  /// There is a successor, and this incarnation has stalled, so viewers move on without its remaining
-  /// bundles.
+  /// The successor has output, and no running merger has more bundles for this feed, so viewers move on
+  /// without waiting for its end.
   bool is_abandoned = false;
   /// This edge cannot reach the channel's mergers, so its viewers should try another edge.
   bool is_cut_off = false;
@@ -45,7 +45,14 @@ class Feed {
   Feed(Runtime& runtime, ChannelId channel, std::optional<BundleRange> range, DurationHistogram& gaps);
 
   /// Returns the subscription that continues this feed.
-  Subscribe make_subscription(uint64_t serial) const;
+  Subscribe make_subscription(uint64_t serial);
+  /// A hold time counts from when this edge reads it, so a delay on its way adds to it. Returns true if that
+  /// may have happened, so that the feed should subscribe to those bundles again.
+  bool needs_hold_times() const { return recheck_ && runtime_.now() >= recheck_->time; }
+  /// The latest run of duplicates, which may have advanced their release times.
+  const BundleRange& get_advanced_range() const { return advanced_range_; }
+  /// Releases this feed's bundles no later than the first one of `successor`.
+  void precede_feed(const Feed& successor);
   void handle_message(const SubscribeAccepted& accepted);
   void handle_message(const EncodedVideoPart& part);
   void handle_message(const EncodedAudioPart& part);
@@ -79,6 +86,9 @@ class Feed {
   const std::vector<std::string>& get_languages() const { return languages_; }
   /// The duration of the last join point's frame; very long before the first.
   Duration get_frame_interval() const { return frame_interval_; }
+  Duration get_playout_delay() const { return playout_delay_; }
+  /// Some output has passed the incarnation's first bundle.
+  bool has_released_bundle() const;
   /// The cache holds the last bundle of the stream.
   bool is_ended() const { return is_ended_; }
   /// The stream has ended, but its broadcast may continue in a later incarnation.
@@ -99,10 +109,17 @@ class Feed {
  private:
   using ReaderList = boost::intrusive::list<FeedReader, boost::intrusive::constant_time_size<false>>;
 
+  struct Recheck {
+    BundleIndex first_bundle = 0;
+    Instant time;
+  };
+
   static void notify_readers(ReaderList& readers);
   FragmentCache& get_fragments(RenditionIndex rendition);
   void notify_all_readers();
   void handle_progress();
+  void handle_duplicate(const EncodedVideoPart& part);
+  void detect_delayed_part(BundleIndex index);
   void release_bundles();
   void apply_delayed_suspensions();
 
@@ -112,10 +129,15 @@ class Feed {
   DurationHistogram& gaps_;
   std::optional<Instant> last_bundle_time_;
   std::optional<BundleCache> cache_;
+  /// Of the last subscription.
+  std::optional<BundleIndex> requested_bundle_;
+  std::optional<Recheck> recheck_;
+  BundleRange advanced_range_;
   /// Of the renditions that browsers have read.
   std::map<RenditionIndex, FragmentCache> fragments_;
   MediaFormat format_ = MediaFormat::synthetic;
   std::vector<std::string> languages_;
+  Duration playout_delay_{};
   Duration frame_interval_ = max_unit_duration;
   bool is_ended_ = false;
   bool is_interrupted_ = false;

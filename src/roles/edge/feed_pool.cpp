@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "adapters/directory/control_link.h"
+#include "adapters/directory/incarnations.h"
 #include "adapters/directory/orphans.h"
 
 namespace tracksplit {
@@ -99,9 +100,15 @@ bool FeedPool::handle_frame(Link& link, const Frame& frame) {
     if (route == nullptr) return;
     if constexpr (std::is_same_v<Message, CloseStream>) {
       handle_close(*route, message.error);
+    } else if constexpr (std::is_same_v<Message, OutputCaughtUp>) {
+      route->catch_up_time = runtime_.get_observed_time();
+      if (route->feed->get_status().successor != ChannelId::none)
+        route->feed->set_status(compute_status(*route));
     } else {
       if constexpr (std::is_same_v<Message, SubscribeAccepted>) {
         route->relay_accept_deadline.reset();
+        if (link.get_peer_version() < OutputCaughtUp::min_protocol_version)
+          route->catch_up_time = runtime_.get_observed_time();
         if (route->is_tracking_leader) leaders_.confirm_leader(message.stream.channel);
       }
       route->feed->handle_message(message);
@@ -109,7 +116,7 @@ bool FeedPool::handle_frame(Link& link, const Frame& frame) {
     }
   };
   return dispatch_frame<EncodedAudioPart, EncodedVideoPart, SubscribeAccepted, OutputSuspension, OutputEnded,
-                        CloseStream>(frame, handle_message) ||
+                        OutputCaughtUp, CloseStream>(frame, handle_message) ||
          leaders_.handle_frame(link, frame);
 }
 
@@ -141,7 +148,8 @@ Feed& FeedPool::add_feed(const ChannelEntry& channel, std::optional<BundleRange>
       Route{.feed = std::make_unique<Feed>(runtime_, channel.id, range, gaps_),
             .channel_name = channel.name,
             .next_relay_check_time = now + links_.get_timing().get_operation_timeout(),
-            .last_use_time = now});
+            .last_use_time = now,
+            .replacement_time = now});
   const NodeEntry* parent = range ? nullptr : topology_.find_parent(channel.name);
   Link* parent_link = parent != nullptr ? &dial_relay(*parent) : nullptr;
   if (parent_link != nullptr && parent_link->is_up() && !parent_link->is_suspected()) {
@@ -209,6 +217,7 @@ void FeedPool::open_subscription(Route& route, Link& link) {
   TRACKSPLIT_CHECK(route.is_tracking_leader == (route.relay == NodeId::none));
   route.link = link.get_id();
   route.serial = ++last_serial_;
+  route.catch_up_time.reset();
   route.reported_viewer_count = 0;
   ++counters_.subscription_count;
   link.send(route.feed->make_subscription(route.serial));
@@ -257,6 +266,7 @@ void FeedPool::maintain_feeds() {
            .message = fmt::format("incarnation={} has expired", to_integer(feed.get_channel()))});
     }
     feed.is_incomplete() ? maintain_relay(route) : stop_following(route);
+    correct_release_times(route);
     report_audience(route);
     feed.evict_bundles(options_.cache_duration);
     feed.set_status(compute_status(route));
@@ -296,6 +306,24 @@ void FeedPool::discard_feed_if_stale(Route& route) {
       {.code = ErrorCode::unavailable, .message = "the feed is behind after an outage of this edge"});
 }
 
+void FeedPool::correct_release_times(Route& route) {
+  Feed& feed = *route.feed;
+  if (Link* link = links_.find(route.link); link != nullptr && feed.needs_hold_times()) {
+    close_subscription(route);
+    open_subscription(route, *link);
+  }
+  // A merger that was paused or has restarted overestimates when its last units arrived. One session has sent
+  // them before any unit of the successor, whereas a replaced session may have gone on.
+  if (feed.get_status().successor == ChannelId::none || feed.get_cache() == nullptr ||
+      !feed.get_cache()->get_next_release_time())
+    return;
+  const ChannelEntry* channel = directory_.find_channel(feed.get_channel());
+  const ChannelEntry* successor = directory_.find_channel(feed.get_status().successor);
+  if (channel != nullptr && successor != nullptr && successor->state != ChannelState::starting &&
+      channel->session_id != 0 && successor->session_id == channel->session_id)
+    feed.precede_feed(get_live_feed(*successor, false));
+}
+
 void FeedPool::report_audience(Route& route) {
   const Instant now = runtime_.get_observed_time();
   if (route.feed->get_range() || now < route.next_audience_report_time) return;
@@ -311,6 +339,12 @@ void FeedPool::maintain_relay(Route& route) {
   const Instant now = runtime_.get_observed_time();
   if (route.relay != NodeId::none) relay_use_times_[route.relay] = now;
   if (route.relay_accept_deadline && now >= *route.relay_accept_deadline) bypass_relay(route);
+  // Only a merger can tell whether a replaced incarnation has more bundles.
+  if (route.feed->get_status().successor != ChannelId::none &&
+      route.feed->get_idle_time() >= links_.get_timing().silence_timeout) {
+    if (!route.is_tracking_leader) follow_leader(route);
+    return;
+  }
   if (route.feed->get_range() || now < route.next_relay_check_time) return;
   route.next_relay_check_time = now + links_.get_timing().get_operation_timeout();
   const NodeEntry* parent = topology_.find_parent(route.channel_name);
@@ -325,13 +359,12 @@ void FeedPool::maintain_relay(Route& route) {
 FeedStatus FeedPool::compute_status(Route& route) {
   const Feed& feed = *route.feed;
   const ChannelEntry* channel = directory_.find_channel(feed.get_channel());
-  const ChannelEntry* latest = directory_.find_channel_by_name(route.channel_name);
-  FeedStatus status;
-  if (latest != nullptr && latest->is_continuation_of(feed.get_channel())) {
-    status.successor = latest->id;
-    // An incarnation is replaced only after a longer stall, so only viewers that resume on a new feed wait.
-    status.is_abandoned =
-        feed.is_incomplete() && feed.get_idle_time() >= 2 * links_.get_timing().silence_timeout;
+  const ChannelEntry* next = find_next_incarnation(directory_, route.channel_name, feed.get_channel());
+  FeedStatus status{.successor = next != nullptr ? next->id : ChannelId::none};
+  if (next == nullptr || next->state == ChannelState::starting) {
+    route.replacement_time = runtime_.get_observed_time();
+  } else {
+    status.is_abandoned = feed.is_incomplete() && has_due_output(*next) && is_exhausted(route);
   }
   if (channel != nullptr && channel->state == ChannelState::ended && feed.is_incomplete())
     status.is_lost = list_remaining_holders(*channel, directory_.get_nodes()).empty();
@@ -342,6 +375,41 @@ FeedStatus FeedPool::compute_status(Route& route) {
       feed.get_idle_time() >= links_.get_timing().heartbeat_interval)
     evaluate_outage(feed, status);
   return status;
+}
+
+bool FeedPool::is_exhausted(const Route& route) const {
+  if (!route.is_tracking_leader) return false;
+  const Feed& feed = *route.feed;
+  const Timing& timing = links_.get_timing();
+  const Link* link = links_.find(route.link);
+  const ChannelEntry* channel = directory_.find_channel(feed.get_channel());
+  const Duration wait_time =
+      std::min(feed.get_idle_time(), runtime_.get_observed_time() - route.replacement_time);
+  if (wait_time >= timing.close_timeout || channel == nullptr) return true;
+  if (link != nullptr && link->is_responsive()) {
+    if (!route.catch_up_time) return false;
+    if (channel->last_copy == link->get_peer() &&
+        link->get_peer_version() >= OutputCaughtUp::min_protocol_version)
+      return true;
+    // Unlike a last copy, a leader may commit more.
+    return feed.get_idle_time() >= timing.get_reply_timeout() &&
+           runtime_.get_observed_time() - *route.catch_up_time >= timing.heartbeat_interval;
+  }
+  if (feed.get_idle_time() < timing.get_reply_timeout()) return false;
+  if (!may_need_last_copy(*channel, directory_.get_nodes())) return true;
+  // A reachable merger is about to serve as the leader or the last copy. One that the coordinator still hears
+  // gets time to reconnect.
+  const ChannelOutage outage = leaders_.describe_outage(channel->id, feed.get_idle_time());
+  return outage.reachable_count == 0 &&
+         (!outage.has_unconfirmed_failure || wait_time >= timing.silence_timeout);
+}
+
+bool FeedPool::has_due_output(const ChannelEntry& successor) {
+  const Feed& feed = get_live_feed(successor, false);
+  const FeedStatus& status = feed.get_status();
+  const bool is_empty = feed.get_cache() == nullptr || feed.get_cache()->get_video_end() == 0;
+  return feed.has_released_bundle() || status.may_be_cut_off || status.is_cut_off ||
+         (is_empty && (feed.is_ended() || status.is_abandoned || status.is_lost));
 }
 
 void FeedPool::evaluate_outage(const Feed& feed, FeedStatus& status) const {

@@ -64,9 +64,13 @@ class FeedPool {
     uint32_t reported_viewer_count = 0;
     // Observed times.
     Instant next_audience_report_time;
+    /// When the open subscription received OutputCaughtUp.
+    std::optional<Instant> catch_up_time;
     std::optional<Instant> relay_accept_deadline;
     Instant next_relay_check_time;
     Instant last_use_time;
+    /// When the feed last had no started successor.
+    Instant replacement_time;
     /// Until then the feed may be behind, because this edge was paused or cut off from the channel.
     Instant stale_end_time;
     /// Until then viewers may return for the bundles that the feed has missed. In real time, so that it
@@ -99,9 +103,14 @@ class FeedPool {
 
   void maintain_feeds();
   void discard_feed_if_stale(Route& route);
+  void correct_release_times(Route& route);
   void report_audience(Route& route);
   void maintain_relay(Route& route);
   FeedStatus compute_status(Route& route);
+  /// Whether the feed of a replaced incarnation has all that a running merger can serve.
+  bool is_exhausted(const Route& route) const;
+  /// Whether a viewer that moves to `successor` gets a bundle or an error without waiting for a delay.
+  bool has_due_output(const ChannelEntry& successor);
   void evaluate_outage(const Feed& feed, FeedStatus& status) const;
 
   Runtime& runtime_;

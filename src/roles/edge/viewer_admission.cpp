@@ -16,10 +16,6 @@ constexpr Duration min_retry_delay = 500ms;
 /// Above every bundle and salvage index, and low enough that no range from a cursor overflows.
 constexpr BundleIndex max_cursor_index = 2 * first_salvage_bundle;
 
-bool is_first_request(const WatchRequest& request) {
-  return request.redirect_count == 0 || request.redirect_count == redirect_counts::after_failure;
-}
-
 }  // namespace
 
 ViewerAdmission::ViewerAdmission(Runtime& runtime, const FeedPool& feeds, EdgeTopology& topology,

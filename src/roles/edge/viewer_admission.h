@@ -17,6 +17,9 @@ class ViewerAdmission {
 
   /// Returns the refusal, or counts the viewer until release_viewer.
   std::optional<Error> admit_viewer(const WatchRequest& request, ChannelId channel, ViewerProtocol protocol);
+  static bool is_first_request(const WatchRequest& request) {
+    return request.redirect_count == 0 || request.redirect_count == redirect_counts::after_failure;
+  }
   void release_viewer(const std::string& channel_name);
   /// Returns an `unavailable` error that names another edge, if there is one.
   Error make_redirect(ViewerProtocol protocol, std::string reason);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "adapters/directory/incarnations.h"
 #include "roles/edge/feed_selection.h"
 #include "roles/edge/watch_resolution.h"
 
@@ -173,7 +174,8 @@ void ViewerSession::schedule_timer() {
 
 void ViewerSession::resolve_channel() {
   const Duration wait_time = context_.runtime.get_observed_time() - transition_time_;
-  const auto result = resolve_watch_request(context_, request_, writer_.get_protocol(), wait_time);
+  const auto result =
+      resolve_watch_request(context_, request_, writer_.get_protocol(), writer_.is_internal(), wait_time);
   if (!result) return;
   if (const auto* error = std::get_if<Error>(&*result)) return close(*error);
   const auto& target = std::get<WatchTarget>(*result);
@@ -183,6 +185,7 @@ void ViewerSession::resolve_channel() {
   is_admitted_ = true;
   ++context_.counters.admitted_viewer_count;
   state_ = State::watching;
+  has_changed_incarnation_ = target.is_successor;
   start_incarnation(target.incarnation, target.first_bundle);
   advance_state();
 }
@@ -218,6 +221,7 @@ bool ViewerSession::read_feed() {
   if (const BundleCache* cache = feed_->get_cache()) {
     if (next_bundle_ && update_feed()) return true;
     if (state_ == State::closing) return false;
+    if (!next_bundle_ && move_to_predecessor()) return true;
     if (!is_accepted_ && !accept_request()) {
       return state_ == State::watching && status.is_abandoned && move_to_successor();
     }
@@ -290,9 +294,18 @@ bool ViewerSession::handle_feed_error() {
 }
 
 const ChannelEntry* ViewerSession::find_successor() const {
-  const ChannelEntry* latest = context_.directory.find_channel_by_name(request_.channel);
-  return !request_.pin_incarnation && latest != nullptr && latest->is_continuation_of(channel_) ? latest
-                                                                                                : nullptr;
+  return request_.pin_incarnation ? nullptr
+                                  : find_next_incarnation(context_.directory, request_.channel, channel_);
+}
+
+bool ViewerSession::move_to_predecessor() {
+  if (request_.cursor || request_.pin_incarnation || has_changed_incarnation_ ||
+      feed_->get_playout_delay() == 0us || feed_->has_released_bundle())
+    return false;
+  const ChannelEntry* predecessor = find_previous_incarnation(context_.directory, channel_);
+  if (predecessor == nullptr || predecessor->is_stopped) return false;
+  start_incarnation(predecessor->id, std::nullopt);
+  return true;
 }
 
 bool ViewerSession::move_to_successor() {

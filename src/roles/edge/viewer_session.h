@@ -45,6 +45,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   bool update_feed();
   bool handle_feed_error();
   bool move_to_successor();
+  /// A new viewer starts with the predecessor while the playout delay holds this incarnation's first bundle.
+  bool move_to_predecessor();
 
   const ChannelEntry* find_successor() const;
   /// The viewer follows successors, and the coordinator still waits for one if the incarnation is

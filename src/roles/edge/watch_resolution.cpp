@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "adapters/directory/incarnations.h"
+
 namespace tracksplit {
 namespace {
 
@@ -14,27 +16,40 @@ constexpr Duration channel_start_timeout = control_timing.close_timeout;
 std::optional<std::variant<WatchTarget, Error>> resolve_watch_request(ViewerContext& context,
                                                                       const WatchRequest& request,
                                                                       ViewerProtocol protocol,
-                                                                      Duration wait_time) {
+                                                                      bool is_internal, Duration wait_time) {
   const Directory& directory = context.directory;
   const ChannelEntry* latest = directory.find_channel_by_name(request.channel);
   const ChannelId requested = request.cursor ? request.cursor->incarnation : ChannelId::none;
   const ChannelEntry* channel = requested == ChannelId::none ? latest : directory.find_channel(requested);
   std::optional<BundleIndex> first_bundle;
-  if (request.cursor) first_bundle = request.cursor->next_bundle;
+  if (request.cursor && !(is_internal && request.cursor->next_bundle == latest_join_bundle))
+    first_bundle = request.cursor->next_bundle;
 
-  if (channel == nullptr && requested != ChannelId::none && directory.is_channel_removed(requested)) {
-    if (request.pin_incarnation || latest == nullptr || !latest->is_continuation_of(requested)) {
+  const bool is_removed =
+      channel == nullptr && requested != ChannelId::none && directory.is_channel_removed(requested);
+  if (requested != ChannelId::none && !first_bundle &&
+      (is_removed || (channel != nullptr && channel->name != request.channel)))
+    return Error{.code = ErrorCode::unknown_channel, .message = "the channel has no such incarnation"};
+  if (is_removed) {
+    channel = find_next_incarnation(directory, request.channel, requested);
+    if (request.pin_incarnation || channel == nullptr) {
       return Error{.code = ErrorCode::cursor_expired,
                    .message = fmt::format("incarnation={} has expired", to_integer(requested))};
     }
-    channel = latest;
-    first_bundle.reset();
+    first_bundle = 0;
   }
   const bool is_stopped = channel != nullptr && channel->is_stopped;
   if (directory.is_blocked(BlockKind::channel, request.channel) ||
       (is_stopped && requested != ChannelId::none))
     return Error{.code = ErrorCode::channel_ended, .message = stopped_channel_message};
   if (is_stopped) channel = nullptr;
+  // This edge may be cut off from a broadcast that has started since. A viewer is redirected only once,
+  // because every edge may lack a coordinator.
+  if (!request.cursor && (channel == nullptr || channel->state >= ChannelState::stopping) &&
+      !directory.is_coordinator_responsive() && ViewerAdmission::is_first_request(request)) {
+    Error error = context.admission.make_redirect(protocol, "this edge's directory view may be out of date");
+    if (!error.redirect.empty()) return error;
+  }
   // A starting incarnation has no output yet, and admission may still withdraw it.
   const bool is_starting =
       channel != nullptr && channel->id != requested && channel->state == ChannelState::starting;
@@ -44,7 +59,7 @@ std::optional<std::variant<WatchTarget, Error>> resolve_watch_request(ViewerCont
     if (wait_time < (is_starting ? channel_start_timeout : directory_timeout)) return std::nullopt;
     // `unknown_channel` could be wrong here: a cursor shows that the incarnation has existed, and a directory
     // view without nodes has not been received yet.
-    if (requested != ChannelId::none || directory.get_nodes().empty()) {
+    if ((requested != ChannelId::none && first_bundle) || directory.get_nodes().empty()) {
       return context.admission.make_redirect(protocol, "this edge's directory view is out of date");
     }
     return Error{.code = ErrorCode::unknown_channel, .message = "no channel has the requested name"};
@@ -53,7 +68,7 @@ std::optional<std::variant<WatchTarget, Error>> resolve_watch_request(ViewerCont
     return Error{.code = ErrorCode::invalid_request,
                  .message = fmt::format("incarnation={} belongs to another channel", to_integer(requested))};
   }
-  return WatchTarget{channel->id, first_bundle};
+  return WatchTarget{channel->id, first_bundle, is_removed};
 }
 
 }  // namespace tracksplit

@@ -10,6 +10,8 @@ struct WatchTarget {
   ChannelId incarnation = ChannelId::none;
   /// Empty if the viewer starts at a join point.
   std::optional<BundleIndex> first_bundle;
+  /// The requested incarnation has expired, and this one continues it.
+  bool is_successor = false;
 };
 
 /// Finds the incarnation that `request` watches, or its refusal. Returns nothing if the caller must retry.
@@ -17,6 +19,6 @@ struct WatchTarget {
 std::optional<std::variant<WatchTarget, Error>> resolve_watch_request(ViewerContext& context,
                                                                       const WatchRequest& request,
                                                                       ViewerProtocol protocol,
-                                                                      Duration wait_time);
+                                                                      bool is_internal, Duration wait_time);
 
 }  // namespace tracksplit

@@ -1,5 +1,7 @@
 #include "roles/merger/channel_leader.h"
 
+#include "base/core/output_delay.h"
+
 namespace tracksplit {
 
 ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, PlayoutClock& clock,
@@ -96,7 +98,13 @@ bool ChannelLeader::process_input(bool can_admit) {
 
 void ChannelLeader::publish_committed() {
   const LogIndex commit_index = replica_.get_commit_index();
-  if (commit_index < inherited_index_) return;
+  if (commit_index < inherited_index_) {
+    // Viewers wait for the committed bundles before they move on, and this leader may never commit.
+    if (is_interrupted_ &&
+        replica_.get_log().find_checkpoint(std::numeric_limits<BundleIndex>::max(), commit_index))
+      outputs_.publish_read_only(nullptr, std::nullopt);
+    return;
+  }
   output_meter_.observe_commit(commit_index, runtime_.now());
   attribution_.observe_pauses(runtime_.get_paused_time(), runtime_.now());
   attribution_.observe_commit(commit_index, runtime_.now());

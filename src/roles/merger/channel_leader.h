@@ -41,6 +41,7 @@ class ChannelLeader {
   void prefetch(const ChannelAccess& access, size_t depth) const;
 
   void follow_entry(const ChannelEntry& entry) {
+    is_interrupted_ = entry.is_interrupted;
     input_.follow_entry(entry);
     leases_.follow_entry(entry);
     if (entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id)
@@ -72,6 +73,7 @@ class ChannelLeader {
   /// The last entry that was applied before this object existed.
   LogIndex inherited_index_;
   std::optional<LogIndex> finish_index_;
+  bool is_interrupted_ = false;
   std::vector<Release> releases_;
   const size_t delayed_output_count_;
   OutputMeter output_meter_;

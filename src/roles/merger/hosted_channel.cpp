@@ -50,10 +50,18 @@ void HostedChannel::update_entry(const ChannelEntry& entry) {
 }
 
 void HostedChannel::observe_arrivals(const Append& message) {
-  const ChannelConfig& config = replica_.get_log().get_config();
-  if (!clock_.is_needed(config)) return;
+  const ReplicaLog& log = replica_.get_log();
+  if (!clock_.is_needed(log.get_config())) return;
+  const Instant now = replica_context_.runtime.now();
+  LogIndex index = message.suffix.previous.index;
   for (const LogEntry& entry : decode_entries(message.suffix.entries)) {
-    clock_.observe_record(config, entry.record, replica_context_.runtime.now());
+    ++index;
+    const bool is_known = index <= log.get_commit_index() ||
+                          (index <= log.get_last_index() && log.get_entry_term(index) == entry.term);
+    if (is_known) continue;
+    // An entry that is already committed is part of a backlog.
+    index <= message.commit_index ? clock_.observe_old_record(entry.record, now)
+                                  : clock_.observe_record(log.get_config(), entry.record, now);
   }
 }
 
@@ -91,6 +99,7 @@ void HostedChannel::continue_rebuild() {
     spdlog::info("elected as leader: channel={:?} incarnation={} term={}", get_name(), to_integer(get_id()),
                  led_term_);
     logged_membership_ = log.get_membership();
+    clock_.infer_arrivals(log, &rebuild_->get_state().get_input(), replica_context_.runtime.now());
     leader_ = std::make_unique<ChannelLeader>(lease_context_, driver_, clock_,
                                               std::move(rebuild_->get_state()), handlers_.request_flush);
     rebuild_ = nullptr;
@@ -116,6 +125,10 @@ HostedChannel::FlushResult HostedChannel::flush() {
   FlushResult result;
   if (!replica_.has_live_leader()) driver_.run_step([this] { replica_.count_votes(); });
   if (leader_ == nullptr && replica_.is_leader()) continue_rebuild();
+  if (get_outputs() != nullptr && clock_.can_infer_more(driver_.get_log())) {
+    clock_.infer_arrivals(driver_.get_log(), leader_ != nullptr ? &leader_->get_state().get_input() : nullptr,
+                          replica_context_.runtime.now());
+  }
   if (leader_ != nullptr)
     result.is_throttled = !leader_->process_input(!replica_context_.store.is_congested());
   result.ticket = driver_.flush();
@@ -166,6 +179,7 @@ void HostedChannel::publish_last_copy() {
   // A recovery fetches entries without a commit index.
   driver_.get_log().advance_commit_index(driver_.get_log().get_recorded_commit_index());
   if (last_copy_ == nullptr) {
+    clock_.infer_arrivals(driver_.get_log(), nullptr, replica_context_.runtime.now());
     last_copy_ = std::make_unique<LastCopyReader>(replica_context_.runtime, driver_.get_log(),
                                                   driver_.get_work_budget(), clock_, handlers_.request_flush);
   }

@@ -48,7 +48,11 @@ class HostedChannel {
     if constexpr (std::is_same_v<Message, HistoryRequest>) {
       driver_.serve_history(peer, message);
     } else {
+      const LogIndex last_index = replica_.get_log().get_last_index();
       driver_.run_step([&] { replica_.handle_message(peer, std::forward<Message>(message)); });
+      // A recovery fetches entries too.
+      if (!std::is_same_v<Message, Append> && replica_.get_log().get_last_index() != last_index)
+        clock_.observe_unknown_entries(replica_context_.runtime.now());
     }
     follow_role();
   }
@@ -93,7 +97,7 @@ class HostedChannel {
   Handlers handlers_;
   ReplicaDriver driver_;
   Replica& replica_ = driver_.get_replica();
-  PlayoutClock clock_;
+  PlayoutClock clock_{replica_context_.runtime.now()};
   bool is_stopping_ = false;
   bool is_last_copy_ = false;
   OrphanReporter orphan_reporter_;

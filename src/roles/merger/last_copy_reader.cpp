@@ -43,9 +43,10 @@ void LastCopyReader::read_next_chunk() {
 
 bool LastCopyReader::publish(const ChannelEntry& entry) {
   if (!salvage_) {
-    if (is_reading_) return false;
-    if (next_index_ <= log_.get_last_index()) {
-      read_next_chunk();
+    if (is_reading_ || next_index_ <= log_.get_last_index()) {
+      // Live viewers wait for the committed bundles, so those are read first.
+      outputs_.publish_read_only(nullptr, std::nullopt);
+      if (!is_reading_) read_next_chunk();
       return false;
     }
     std::vector<Unit> units = std::exchange(frames_, {}).list_last_frames();
@@ -54,7 +55,7 @@ bool LastCopyReader::publish(const ChannelEntry& entry) {
   }
   const EndRelease end{entry.is_interrupted && !has_stream_end_};
   outputs_.set_truncated(is_partial_copy(entry, last_entry_.term, last_entry_.index) && !has_stream_end_);
-  outputs_.publish_read_only(*salvage_, entry.has_lost_majority ? std::optional(end) : std::nullopt);
+  outputs_.publish_read_only(&*salvage_, entry.has_lost_majority ? std::optional(end) : std::nullopt);
   return true;
 }
 

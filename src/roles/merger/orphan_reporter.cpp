@@ -14,7 +14,6 @@ void OrphanReporter::handle_tick(const Replica& replica, Directory& directory, I
   if (replica.has_live_leader()) return leaderless_since_.reset();
   if (!leaderless_since_) leaderless_since_ = now;
   if (now < next_report_time_) return;
-  next_report_time_ = now + orphan_report_interval;
 
   const ChannelEntry* entry = directory.find_channel(replica.get_log().get_channel());
   if (entry == nullptr || entry->state == ChannelState::starting) return;
@@ -27,6 +26,8 @@ void OrphanReporter::handle_tick(const Replica& replica, Directory& directory, I
       may_need_last_copy(*entry, directory.get_nodes()) ||
       (entry->state == ChannelState::ended && std::ranges::any_of(entry->retiring, is_down));
   if (!is_urgent && now - *leaderless_since_ < max_election_time) return;
+  next_report_time_ = now + orphan_report_interval;
+
   std::vector<NodeId> holders = list_remaining_holders(*entry, directory.get_nodes());
   if (replica.is_unverifiable()) std::erase(holders, directory.get_self_id());
   const EntryId last_entry = replica.get_log().get_last_entry();

@@ -3,13 +3,19 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bitset>
+
+#include "base/core/output_delay.h"
 
 namespace tracksplit {
 namespace {
 
 constexpr size_t max_queued_size_for_replay = 1024 * 1024;
-/// A viewer that resumes after a failover is fewer bundles behind, even at 120 frames/s. It must not wait.
-constexpr BundleIndex max_live_bundle_lag = 600;
+/// A viewer that resumes after a failover is less far behind its delay. It must not wait.
+constexpr Duration max_live_lag = 5s;
+constexpr BundleIndex max_bundles_per_second = 120;
+/// Covers the way to the last edge of a relay tree.
+constexpr Duration delivery_margin = 500ms;
 constexpr size_t max_queued_size = 32 * 1024 * 1024;
 
 }  // namespace
@@ -23,6 +29,7 @@ OutputStreams::OutputStreams(Runtime& runtime, const StoredLog& log, WorkBudget&
       clock_(clock),
       last_join_bundle_(last_join_bundle),
       max_output_delay_(compute_max_output_delay(log.get_config())),
+      max_viewer_delay_(compute_max_viewer_delay(log.get_config())),
       request_flush_(std::move(request_flush)) {}
 
 OutputStreams::~OutputStreams() {
@@ -34,7 +41,7 @@ OutputStreams::~OutputStreams() {
 
 BundleIndex OutputStreams::find_delayed_join_bundle() const {
   BundleIndex bundle = last_join_bundle_;
-  if (max_output_delay_ == 0us) return bundle;
+  if (max_viewer_delay_ == 0us) return bundle;
   constexpr BundleIndex any_bundle = std::numeric_limits<BundleIndex>::max();
   for (auto index = log_.find_checkpoint(any_bundle, log_.get_commit_index()); index;
        index = log_.find_checkpoint(any_bundle, *index - 1)) {
@@ -44,11 +51,49 @@ BundleIndex OutputStreams::find_delayed_join_bundle() const {
     bundle = std::min(bundle, snapshot.outputs.last_join_bundle);
     const auto& sources = snapshot.input.sources;
     const auto time = std::max(sources.video.last_timestamp, sources.audio.last_timestamp);
-    if (time &&
-        clock_.compute_hold_time(*time, compute_max_viewer_delay(log_.get_config()), runtime_.now()) == 0us)
-      break;
+    if (time && clock_.compute_hold_time(*time, max_viewer_delay_, runtime_.now()) == 0us) break;
   }
   return bundle;
+}
+
+LogIndex OutputStreams::find_publishable_index(LogIndex commit_index) const {
+  if (!clock_.is_catching_up(runtime_.now())) return commit_index;
+  uint64_t entry_start = uncommitted_.get_first();
+  for (uint64_t position = entry_start; position < uncommitted_.get_end(); ++position) {
+    const auto& [index, release] = uncommitted_[position];
+    if (index > commit_index) break;
+    if (index != uncommitted_[entry_start].first) entry_start = position;
+    const auto* video = std::get_if<VideoRelease>(&release);
+    if (video != nullptr && clock_.is_provisional(video->timestamp, runtime_.now()) &&
+        !has_urgent_release(entry_start))
+      return index - 1;
+  }
+  return commit_index;
+}
+
+bool OutputStreams::has_urgent_release(uint64_t position) const {
+  const ChannelConfig& config = log_.get_config();
+  const auto is_urgent = [&](SourceTime timestamp, Duration output_delay) {
+    return clock_.compute_hold_time(timestamp, config.request.playout_delay + output_delay, runtime_.now()) <=
+           delivery_margin;
+  };
+  // Only the first video release and the first one of each output matter.
+  bool has_video = false;
+  std::bitset<max_output_count> outputs;
+  for (; position < uncommitted_.get_end(); ++position) {
+    const Release& release = uncommitted_[position].second;
+    const auto* video = std::get_if<VideoRelease>(&release);
+    if (video != nullptr && !std::exchange(has_video, true) && is_urgent(video->timestamp, 0us)) return true;
+    const auto* audio = std::get_if<AudioRelease>(&release);
+    if (audio == nullptr || outputs[audio->output_index]) continue;
+    outputs.set(audio->output_index);
+    if (!audio->audio.packets.empty() &&
+        is_urgent(audio->audio.packets.front().unit.timestamp,
+                  compute_output_delay(config, config.outputs[audio->output_index])))
+      return true;
+    if (has_video && outputs.count() == config.outputs.size()) break;
+  }
+  return false;
 }
 
 void OutputStreams::open(Link& link, const Subscribe& request) {
@@ -90,6 +135,7 @@ uint32_t OutputStreams::count_viewers() const {
 }
 
 void OutputStreams::publish(LogIndex commit_index) {
+  commit_index = find_publishable_index(commit_index);
   for (Subscription& subscription : subscriptions_) {
     if (subscription.link->get_queued_size() > max_queued_size) subscription.is_live = false;
   }
@@ -104,6 +150,7 @@ void OutputStreams::publish(LogIndex commit_index) {
     if (subscription.is_live || !catch_up(subscription, commit_index)) continue;
     subscription.replay = nullptr;
     subscription.is_live = true;
+    announce_catch_up(subscription);
   }
   std::erase_if(subscriptions_, [](const Subscription& item) { return item.is_closed; });
 }
@@ -115,11 +162,12 @@ void OutputStreams::announce_suspension(const std::string& reason) {
   }
 }
 
-void OutputStreams::publish_read_only(const std::vector<Release>& salvage, std::optional<EndRelease> end) {
+void OutputStreams::publish_read_only(const std::vector<Release>* salvage, std::optional<EndRelease> end) {
   for (Subscription& subscription : subscriptions_) {
     if (subscription.next_video >= first_salvage_bundle) {
+      if (salvage == nullptr) continue;
       accept(subscription);
-      for (const Release& release : salvage) send(subscription, release);
+      for (const Release& release : *salvage) send(subscription, release);
       send_end(subscription, {});
     } else if (end && subscription.is_start_optional && !subscription.is_accepted &&
                !log_.is_history_pending() &&
@@ -129,8 +177,9 @@ void OutputStreams::publish_read_only(const std::vector<Release>& salvage, std::
       std::ranges::fill(subscription.next_audio, first_salvage_bundle);
       accept(subscription);
       send_end(subscription, {.is_interrupted = end->is_interrupted, .has_salvage = true});
-    } else if (catch_up(subscription, log_.get_commit_index()) && end && !subscription.is_closed) {
-      send_end(subscription, {.is_interrupted = end->is_interrupted, .has_salvage = true});
+    } else if (catch_up(subscription, log_.get_commit_index()) && !subscription.is_closed) {
+      end ? send_end(subscription, {.is_interrupted = end->is_interrupted, .has_salvage = true})
+          : announce_catch_up(subscription);
     }
   }
   std::erase_if(subscriptions_, [](const Subscription& item) { return item.is_closed; });
@@ -159,6 +208,12 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
   }
 }
 
+void OutputStreams::announce_catch_up(Subscription& subscription) {
+  if (!subscription.is_closed && !std::exchange(subscription.has_caught_up, true) &&
+      subscription.link->get_peer_version() >= OutputCaughtUp::min_protocol_version)
+    subscription.link->send(OutputCaughtUp{subscription.stream});
+}
+
 void OutputStreams::send_end(Subscription& subscription, OutputEnded message) const {
   message.stream = subscription.stream;
   message.is_truncated = is_truncated_;
@@ -176,7 +231,8 @@ void OutputStreams::accept(Subscription& subscription) {
     accepted.languages.push_back(output.language);
     if (max_output_delay_ > 0us) accepted.output_delays.push_back(compute_output_delay(config, output));
   }
-  if (max_output_delay_ > 0us && subscription.is_start_optional && accepted.first_bundle < last_join_bundle_)
+  accepted.playout_delay = config.request.playout_delay;
+  if (max_viewer_delay_ > 0us && subscription.is_start_optional && accepted.first_bundle < last_join_bundle_)
     accepted.backlog_end = last_join_bundle_ + 1;
   subscription.link->send(accepted);
 }
@@ -200,6 +256,7 @@ bool OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) 
     accept(subscription);
     send_end(subscription, {});
   }
+  const BundleIndex max_live_bundle_lag = (max_live_lag + max_viewer_delay_) / 1s * max_bundles_per_second;
   std::vector<Release> releases;
   while (!subscription.is_closed && subscription.link->get_queued_size() <= max_queued_size_for_replay) {
     const bool has_replay = subscription.replay != nullptr || start_replay(subscription, commit_index);

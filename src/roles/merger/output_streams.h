@@ -27,8 +27,9 @@ class OutputStreams {
   void publish(LogIndex commit_index);
   /// Sends OutputSuspension to the subscriptions for which `reason` is news.
   void announce_suspension(const std::string& reason);
-  /// Replaces publish for a log that has no leader. `end`, if set, follows the last committed bundle.
-  void publish_read_only(const std::vector<Release>& salvage, std::optional<EndRelease> end);
+  /// Replaces publish for a log that has no quorum. `end`, if set, follows the last committed bundle.
+  /// While `salvage` is null, its subscribers wait.
+  void publish_read_only(const std::vector<Release>* salvage, std::optional<EndRelease> end);
 
   void open(Link& link, const Subscribe& request);
   void close(const Link& link, const StreamKey& stream);
@@ -54,6 +55,7 @@ class OutputStreams {
     uint32_t viewer_count = 0;
     bool is_accepted = false;
     bool is_live = false;
+    bool has_caught_up = false;
     bool is_suspended = false;
     bool is_closed = false;
     std::unique_ptr<LogReplay> replay;
@@ -61,8 +63,14 @@ class OutputStreams {
 
   /// Returns a join point that the most delayed output has passed.
   BundleIndex find_delayed_join_bundle() const;
+  /// Returns the last entry whose releases are sent now. An edge cannot shorten a hold time, so a bundle
+  /// whose hold time is provisional waits here until it is almost due.
+  LogIndex find_publishable_index(LogIndex commit_index) const;
+  /// Whether a release at or after `position` of `uncommitted_` is almost due.
+  bool has_urgent_release(uint64_t position) const;
   void send(Subscription& subscription, const Release& release);
   void accept(Subscription& subscription);
+  static void announce_catch_up(Subscription& subscription);
   void send_end(Subscription& subscription, OutputEnded message) const;
   /// Returns true once `subscription` has all bundles up to `commit_index`.
   bool catch_up(Subscription& subscription, LogIndex commit_index);
@@ -75,6 +83,7 @@ class OutputStreams {
   /// Only committed entries advance it: another leader may decide the same bundle as no join point.
   BundleIndex last_join_bundle_;
   const Duration max_output_delay_;
+  const Duration max_viewer_delay_;
   std::function<void()> request_flush_;
   bool is_truncated_ = false;
   SlidingWindow<std::pair<LogIndex, Release>> uncommitted_;

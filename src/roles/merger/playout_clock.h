@@ -1,51 +1,61 @@
 #pragma once
 
-#include <algorithm>
-#include <optional>
-
-#include "base/core/output_delay.h"
-#include "protocol/stored/log_records.h"
+#include "channel/merge/input_state.h"
+#include "channel/replication/replica_log.h"
+#include "roles/merger/arrival_history.h"
 
 namespace tracksplit {
 
-/// Maps source time to local time from the earliest arrivals of the last few seconds, which follows the
-/// publisher's clock drift and ignores jitter. Followers keep one too, so the mapping survives a failover.
+/// Maps a bundle's timestamp to the local time at which its units arrived, from which the playout and output
+/// delays count. Followers keep one too, so the mapping survives a failover. Where this node has not observed
+/// an arrival, it assumes the latest time that its log allows.
 class PlayoutClock {
  public:
-  bool is_needed(const ChannelConfig& config) {
-    if (!is_needed_) is_needed_ = compute_max_viewer_delay(config) > 0us;
-    return *is_needed_;
-  }
+  /// The log holds no unit that arrived after `start_time`.
+  explicit PlayoutClock(Instant start_time = {}) : last_unit_time_(start_time) {}
 
-  void observe_record(const ChannelConfig& config, const Record& record, Instant now) {
-    const auto* logged = std::get_if<UnitRecord>(&record);
-    if (logged == nullptr || !is_needed(config)) return;
-    if (logged->unit.source == Source::audio && config.request.rates.video.is_present()) return;
-    const Duration offset = now.time_since_epoch() - logged->unit.timestamp.time_since_epoch();
-    if (!current_ || now - window_start_ >= window_duration) {
-      previous_ = current_.value_or(offset);
-      current_ = offset;
-      window_start_ = now;
-    }
-    current_ = std::min(*current_, offset);
-  }
+  bool is_needed(const ChannelConfig& config);
 
-  /// Returns how long to wait until `delay` has passed since the unit at `timestamp` was due to arrive.
+  /// For a record that the leader has just appended.
+  void observe_record(const ChannelConfig& config, const Record& record, Instant now);
+  /// For a record that the leader appended an unknown time ago.
+  void observe_old_record(const Record& record, Instant now);
+  /// The log has gained entries that were not observed.
+  void observe_unknown_entries(Instant now) { last_unit_time_ = now; }
+  /// Estimates the arrivals that were not observed. `last_input`, if known, is the state at the end of `log`.
+  void infer_arrivals(const ReplicaLog& log, const InputState* last_input, Instant now);
+  /// The log has fetched history that the last infer_arrivals lacked.
+  bool can_infer_more(const ReplicaLog& log) const;
+
+  /// Returns how long to wait until `delay` has passed since the units at `timestamp` arrived.
   /// If it has passed, the result is negative, down to -`max_lateness`.
   Duration compute_hold_time(SourceTime timestamp, Duration delay, Instant now,
-                             Duration max_lateness = {}) const {
-    if (!current_) return -max_lateness;
-    const Instant due_time(timestamp.time_since_epoch() + std::min(*current_, previous_));
-    return std::clamp(due_time + delay - now, -max_lateness, delay);
-  }
+                             Duration max_lateness = {}) const;
+  /// Units are arriving late, and may yet show that they were only stalled on their way.
+  bool is_catching_up(Instant now) const;
+  /// The hold time of `timestamp` may still fall for that reason.
+  bool is_provisional(SourceTime timestamp, Instant now) const;
 
  private:
-  static constexpr Duration window_duration = 5s;
+  struct InferredArrival {
+    SourceTime timestamp;
+    Instant time;
+  };
 
-  std::optional<bool> is_needed_;
-  std::optional<Duration> current_;
-  Duration previous_{};
-  Instant window_start_;
+  std::optional<Instant> find_observed_arrival(SourceTime timestamp, Instant now) const;
+  Instant find_inferred_arrival(SourceTime timestamp) const;
+
+  std::optional<Duration> max_delay_;
+  bool has_playout_delay_ = false;
+  /// Allocated with the first unit, because most channels have no delay.
+  std::unique_ptr<PerSource<ArrivalHistory>> histories_;
+  /// Every delay has passed for the units up to here.
+  SourceTime expired_until_ = SourceTime::min();
+  Instant last_unit_time_;
+  /// Latest first.
+  std::vector<InferredArrival> inferred_arrivals_;
+  /// Set if they need a checkpoint up to this index.
+  std::optional<LogIndex> missing_index_;
 };
 
 }  // namespace tracksplit

@@ -64,7 +64,10 @@ class HlsServerTest : public testing::Test {
   void handle_request(Viewer& viewer, const WatchRequest& request) {
     if (request.channel != "news")
       return viewer.connection->send(Error{ErrorCode::unknown_channel, "no channel"});
-    const Cursor cursor = request.cursor.value_or(Cursor{incarnation, released_end / 60 * 60});
+    Cursor cursor = request.cursor.value_or(Cursor{incarnation, latest_join_bundle});
+    if (cursor.incarnation > incarnation)
+      return viewer.connection->send(Error{ErrorCode::unknown_channel, "no incarnation"});
+    if (cursor.next_bundle == latest_join_bundle) cursor.next_bundle = released_end / 60 * 60;
     if (cursor.next_bundle < first_retained_index)
       return viewer.connection->send(Error{ErrorCode::cursor_expired});
     viewer.connection->send(WatchAccepted{cursor, format});
@@ -92,22 +95,23 @@ class HlsServerTest : public testing::Test {
   std::optional<WatchRequest> browser_request;
   EventLoop loop;
   std::list<Viewer> viewers;
-  HlsServer server{loop,
-                   {.on_internal_viewer = [this](auto connection) { accept_viewer(std::move(connection)); },
-                    .on_browser = [this](auto, const WatchRequest& request) { browser_request = request; }},
-                   {.check_token =
-                        [](std::string_view, std::string_view token) {
-                          return token == "bad" ? TokenVerdict{"invalid token"}
-                                                : TokenVerdict{.is_for_all_channels = token == "cdn-token"};
-                        },
-                    .check_session_token =
-                        [](const SessionScope& scope, std::string_view) {
-                          return scope.client_host == "127.0.0.1" && scope.incarnation == ChannelId{7}
-                                     ? TokenVerdict{}
-                                     : TokenVerdict{"invalid session"};
-                        },
-                    .max_stream_count = 3,
-                    .thread_count = 3}};
+  HlsServer server{
+      loop,
+      {.on_internal_viewer = [this](auto connection) { accept_viewer(std::move(connection)); },
+       .on_browser = [this](auto, const WatchRequest& request, const auto&) { browser_request = request; }},
+      {.check_token =
+           [](std::string_view, std::string_view token) {
+             return token == "bad" ? TokenVerdict{"invalid token"}
+                                   : TokenVerdict{.is_for_all_channels = token == "cdn-token"};
+           },
+       .check_session_token =
+           [](const SessionScope& scope, std::string_view) {
+             return scope.client_host == "127.0.0.1" && scope.incarnation == ChannelId{7}
+                        ? TokenVerdict{}
+                        : TokenVerdict{"invalid session"};
+           },
+       .max_stream_count = 3,
+       .thread_count = 3}};
 };
 
 TEST_F(HlsServerTest, PlaylistsCarryASessionTokenAsText) {
@@ -289,6 +293,13 @@ TEST_F(HlsServerTest, NewIncarnationEndsThePlaylistsAndGetsItsOwn) {
   EXPECT_THAT(receive_response(playlist), testing::EndsWith("#EXT-X-ENDLIST\n"));
   EXPECT_THAT(fetch_url("/live/news/index.m3u8"), HasSubstr("\n9/video/"));
   EXPECT_THAT(fetch_url("/live/news/7/video/segment-11.m4s"), StartsWith("HTTP/1.1 200 "));
+}
+
+TEST_F(HlsServerTest, EarlierIncarnationIsPackagedOnRequestAndNeverListedInTheIndex) {
+  incarnation = ChannelId{9};
+  EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8"), StartsWith("HTTP/1.1 200 "));
+  EXPECT_THAT(fetch_url("/live/news/index.m3u8"), HasSubstr("\n9/video/"));
+  EXPECT_THAT(fetch_url("/live/news/7/video/segment-6.m4s"), StartsWith("HTTP/1.1 200 "));
 }
 
 }  // namespace

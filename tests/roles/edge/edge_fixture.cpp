@@ -17,7 +17,7 @@ BrowserPort::BrowserPort(Runtime& host, const std::unique_ptr<Edge>& edge)
               parser.put(boost::asio::buffer(text), error);
               const HttpRequest request = parser.take_request();
               connection->send_encoded(Bytes::copy_from(web_socket::answer_handshake(request).value()));
-              edge->accept_browser(std::move(connection), parse_stream_request(request).value());
+              edge->accept_browser(std::move(connection), parse_stream_request(request).value(), {});
             }});
       })) {}
 

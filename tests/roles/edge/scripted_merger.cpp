@@ -95,6 +95,8 @@ bool ScriptedMerger::send_parts(Subscription& subscription) {
       link->send(AudioPart{stream, index, static_cast<uint8_t>(output), bundle.audio});
     }
   }
+  if (channel.announces_catch_up && !std::exchange(subscription.has_caught_up, true))
+    link->send(OutputCaughtUp{stream});
   if (channel.is_ended) link->send(OutputEnded{stream});
   return channel.is_ended;
 }

@@ -26,6 +26,7 @@ struct ScriptedChannel {
   BundleIndex join_offset = 0;
   bool is_ended = false;
   bool is_private = false;
+  bool announces_catch_up = false;
   Duration hold_time{};
   /// Delays the first part of a subscription that starts before the last cached_bundle_count bundles.
   Duration disk_read_time{};
@@ -46,6 +47,7 @@ class ScriptedMerger {
     BundleIndex next_video = 0;
     std::array<BundleIndex, 2> next_audio{};
     Instant start_time;
+    bool has_caught_up = false;
   };
 
   void handle_message(Link& link, const WatchLeader& watch) {

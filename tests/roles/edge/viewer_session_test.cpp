@@ -227,6 +227,49 @@ TEST_P(ViewerSessionTest, ReplacedIncarnationIsReadToItsEndBeforeTheSuccessor) {
   EXPECT_THAT(recording.interruptions, IsEmpty());
 }
 
+TEST_P(ViewerSessionTest, ViewerReadsEveryIncarnationOfItsTimelineAfterTheNextShowHasStarted) {
+  const Recording& recording = add_viewer();
+  simulation.run_for(1s);
+  ScriptedChannel& second = add_channel(ChannelId{20});
+  ScriptedChannel& third = add_channel(ChannelId{30});
+  simulation.run_for(1s);
+  add_channel(ChannelId{40});
+  view.channels.at(ChannelId{40}).timeline_start = ChannelId{40};
+  channel.is_ended = second.is_ended = third.is_ended = true;
+  simulation.run_for(2s);
+  EXPECT_THAT(recording.accepted_cursors,
+              ElementsAre(Cursor{first_channel, 0}, Cursor{ChannelId{20}, 0}, Cursor{ChannelId{30}, 0}));
+  EXPECT_EQ(recording.arrival_times.size(),
+            channel.released_ends[0] + second.released_ends[0] + third.released_ends[0]);
+  EXPECT_TRUE(recording.is_finished);
+}
+
+TEST_P(ViewerSessionTest, OldCursorWaitsForAMergerThatStillReadsTheReplacedIncarnation) {
+  simulation.run_for(10s);
+  channel.is_stalled = {true, true};
+  channel.disk_read_time = 900ms;
+  channel.announces_catch_up = true;
+  view.channels.at(first_channel).is_interrupted = true;
+  channel.leader = NodeId::none;
+  add_channel(ChannelId{20});
+  const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 100}});
+  simulation.run_for(1s);
+  elect_leader(channel, 1);
+  simulation.run_for(6s);
+  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 100}, Cursor{ChannelId{20}, 0}));
+  EXPECT_EQ(recording.arrival_times.size(), channel.released_ends[0] - 100 + recording.get_next_bundle());
+}
+
+TEST_P(ViewerSessionTest, HeldBundlesDoNotCountTowardsTheCacheLimit) {
+  // 80 MB wait for their release.
+  channel.hold_time = 8000 * bundle_interval;
+  const Recording& first = add_viewer();
+  ASSERT_TRUE(simulation.run_until([&] { return first.arrival_times.size() > 45; }, channel.hold_time + 5s));
+  const Recording& second = add_viewer();
+  simulation.run_for(100ms);
+  EXPECT_THAT(second.accepted_cursors, ElementsAre(Cursor{first_channel, 30}));
+}
+
 TEST_P(ViewerSessionTest, ViewerIsNotMovedToAnotherTimeline) {
   const Recording& recording = add_viewer();
   simulation.run_for(1s);
@@ -288,6 +331,21 @@ TEST_P(ViewerSessionTest, CutOffEdgeSendsItsViewersElsewhere) {
   EXPECT_EQ(recording.address, other_edge.address);
   EXPECT_LT(recording.get_longest_gap(), 600ms);
   expect_live(recording);
+}
+
+TEST_P(ViewerSessionTest, EdgeWithoutACoordinatorAsksAnotherAboutAnUnknownOrEndedChannel) {
+  const EdgeNode& other_edge = add_edge();
+  simulation.run_for(1s);
+  channel.is_ended = true;
+  view.channels.at(first_channel).state = ChannelState::ended;
+  view.is_coordinator_reachable = false;
+  const Recording& ended = add_viewer({.addresses = {edge.address}});
+  const Recording& unknown = add_viewer({.addresses = {edge.address}, .channel = "missing"});
+  simulation.run_for(2s);
+  EXPECT_EQ(ended.address, other_edge.address);
+  EXPECT_TRUE(ended.is_finished);
+  EXPECT_EQ(unknown.final_error, ErrorCode::unknown_channel);
+  EXPECT_EQ(other_edge.get_metric("/counters/refused_viewer_count"), 1);
 }
 
 TEST_P(ViewerSessionTest, CutOffEdgeWithAStaleViewReleasesItsViewers) {

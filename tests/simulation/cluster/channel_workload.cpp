@@ -1,12 +1,15 @@
 #include "simulation/cluster/channel_workload.h"
 
 #include "base/core/check.h"
+#include "roles/merger/arrival_history.h"
 
 namespace tracksplit {
 namespace {
 
 /// A viewer that has received nothing for this long is not following the live stream.
 constexpr Duration max_healthy_gap = 200ms;
+/// The arrival jitter that a merger ignores, and the skew within a bundle.
+constexpr Duration playout_delay_tolerance = ArrivalHistory::jitter_tolerance + max_skew;
 
 }  // namespace
 
@@ -131,6 +134,8 @@ void ChannelWorkload::handle_accepted(ChannelId incarnation) {
       TRACKSPLIT_CHECK(publisher_->publish(unit));
       checker_.record_published_unit(unit);
       publish_times_.emplace(UnitKey(unit), simulation_.get_time());
+      if (options_.request.playout_delay > 0us)
+        capture_times_.emplace(UnitKey(unit), simulation_.get_time() - generator_->get_unit_age());
     });
   }
   if (!incarnations_.insert(incarnation).second) return;
@@ -233,6 +238,9 @@ void ChannelWorkload::handle_bundle(ViewerRecord& record, const Bundle& bundle) 
   const Duration time = simulation_.get_time();
   record_gap(record);
   record.last_bundle_time = time;
+  record.end_bundles[record.history.incarnation] = bundle.index + 1;
+  for (const OutputUnit& frame : bundle.video.frames) check_playout_delay(frame.unit);
+  for (const OutputUnit& packet : bundle.audio.packets) check_playout_delay(packet.unit);
   // A later bundle follows every frame of this one in the log.
   for (const OutputUnit& frame : bundle.video.frames) {
     const auto published = publish_times_.find(UnitKey(frame.unit));
@@ -247,6 +255,19 @@ void ChannelWorkload::handle_bundle(ViewerRecord& record, const Bundle& bundle) 
                               std::ranges::any_of(bundle.audio.captions, is_raw);
   ++record.bundle_count;
   record.raw_bundle_count += record.is_last_bundle_raw ? 1 : 0;
+}
+
+void ChannelWorkload::check_playout_delay(const Unit& unit) {
+  const auto captured = capture_times_.find(UnitKey(unit));
+  if (captured == capture_times_.end()) return;
+  const Duration delay = simulation_.get_time() - captured->second;
+  const Duration expected_delay = options_.request.playout_delay;
+  // The clocks of the publisher, the merger and the edge drift independently.
+  const Duration drift = 2 * (expected_delay + 2s) * cluster_.get_options().host.clock_drift_ppm / 1'000'000;
+  if (delay >= expected_delay - drift - playout_delay_tolerance) return;
+  violations_.add("early_release", "name={} source={} sequence={} has delay_ms={} with playout_delay_ms={}",
+                  options_.request.name, to_integer(unit.source), unit.sequence, delay / 1ms,
+                  expected_delay / 1ms);
 }
 
 void ChannelWorkload::handle_viewer_end(ViewerRecord& record, const std::optional<Error>& error) {

@@ -47,6 +47,8 @@ class ChannelWorkload {
     Duration start_time{};
     uint64_t bundle_count = 0;
     uint64_t raw_bundle_count = 0;
+    /// By incarnation, after the last bundle that the viewer has received.
+    std::map<ChannelId, BundleIndex> end_bundles;
     std::unique_ptr<Viewer> viewer;
   };
 
@@ -65,6 +67,9 @@ class ChannelWorkload {
 
   bench::ChannelService& get_service() { return service_; }
   const bench::ChannelService& get_service() const { return service_; }
+
+  /// Only while the publisher sends.
+  SourceGenerator& get_generator() { return generator_.value(); }
 
   void add_live_viewer();
   /// Like an encoder that restarts: a new session begins at its first timestamp and at sequence zero.
@@ -90,6 +95,7 @@ class ChannelWorkload {
   void read_salvage(const ViewerRecord& record, const Cursor& cursor);
   void record_gap(ViewerRecord& record) const;
   void handle_bundle(ViewerRecord& record, const Bundle& bundle);
+  void check_playout_delay(const Unit& unit);
   void handle_viewer_end(ViewerRecord& record, const std::optional<Error>& error);
   /// Every disk that held the bundle was wiped before a new member had fetched it.
   bool is_bundle_lost(const Cursor& cursor) const;
@@ -118,6 +124,8 @@ class ChannelWorkload {
   uint32_t session_count_ = 0;
   Duration incarnation_start_time_{};
   std::map<UnitKey, Duration> publish_times_;
+  /// Earlier than the publication if the publisher's host was paused.
+  std::map<UnitKey, Duration> capture_times_;
   std::optional<Duration> stream_end_time_;
   bool is_publisher_finished_ = false;
   bool lacks_capacity_ = false;

@@ -97,6 +97,10 @@ void ClusterRun::run_faults() {
 }
 
 void ClusterRun::finish_channels() {
+  // The timeouts already cover a playout delay of 1 s.
+  Duration long_delay{};
+  for (const WorkloadOptions& options : plan_.workloads)
+    long_delay = std::max(long_delay, options.request.playout_delay - 1s);
   check_suspensions();
   for (ChannelWorkload& workload : workloads_) {
     // While a starvation lasts, a channel that it has suspended need not recover.
@@ -109,7 +113,8 @@ void ClusterRun::finish_channels() {
   for (ChannelWorkload& workload : workloads_) {
     if (workload.is_stream_ended()) continue;
     // A start that the faults have delayed may get its refusal only now.
-    if (!wait_until([&] { return workload.is_healthy() || workload.is_refused(); }, recovery_timeout)) {
+    if (!wait_until([&] { return workload.is_healthy() || workload.is_refused(); },
+                    recovery_timeout + long_delay)) {
       violations_.add("stalled_recovery", "name={} has no processed live output {} s after the last fault",
                       workload.get_config().request.name, recovery_timeout / 1s);
     }
@@ -122,7 +127,7 @@ void ClusterRun::finish_channels() {
     workload.end_stream();
   }
   const auto is_finished = [this] { return std::ranges::all_of(workloads_, &ChannelWorkload::is_finished); };
-  wait_until(is_finished, end_timeout);
+  wait_until(is_finished, end_timeout + long_delay);
   if (!violations_.empty()) return;
   for (ChannelWorkload& workload : workloads_) workload.check_end_state();
 }

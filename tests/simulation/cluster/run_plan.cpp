@@ -306,10 +306,25 @@ RunPlan create_sentence_plan(uint64_t seed) {
   return plan;
 }
 
+RunPlan create_playout_delay_plan(uint64_t seed) {
+  using enum FaultProfile;
+  Random random(seed);
+  RunPlan plan = create_run_plan(seed, draw_one_of(random, {mergers, mixed, mixed, churn, double_failures}));
+  const Duration delay = draw_one_of(random, {8s, 20s});
+  for (WorkloadOptions& workload : plan.workloads) workload.request.playout_delay = delay;
+  // The faults hit bundles that are due, and bundles that wait.
+  plan.fault_start_time += delay;
+  plan.fault_end_time += delay;
+  // The delay adds to the retention.
+  if (plan.forbids_stalls) plan.cluster.disk.capacity *= 2;
+  return plan;
+}
+
 }  // namespace
 
 RunPlan create_run_plan(uint64_t seed, std::optional<FaultProfile> profile) {
   if (profile == FaultProfile::sentences) return create_sentence_plan(seed);
+  if (profile == FaultProfile::playout_delays) return create_playout_delay_plan(seed);
   Random random(~seed);
   using enum FaultProfile;
   RunPlan plan{.seed = seed,

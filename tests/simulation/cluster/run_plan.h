@@ -29,12 +29,15 @@ enum class FaultProfile : uint8_t {
   shortages_and_faults,
   /// A run of another profile whose audio stages work in sentences.
   sentences,
+  /// A run of another profile whose channels have a playout delay of 8 or 20 s.
+  playout_delays,
 };
 
 /// Indexed by FaultProfile.
-inline constexpr std::array<std::string_view, 10> fault_profile_names{
-    "processors", "mergers",         "mixed",     "disk_losses",          "wipes_and_rollbacks",
-    "churn",      "double_failures", "shortages", "shortages_and_faults", "sentences"};
+inline constexpr std::array<std::string_view, 11> fault_profile_names{
+    "processors",           "mergers",   "mixed",           "disk_losses",
+    "wipes_and_rollbacks",  "churn",     "double_failures", "shortages",
+    "shortages_and_faults", "sentences", "playout_delays"};
 
 /// Everything about a run that its seed decides in advance.
 struct RunPlan {

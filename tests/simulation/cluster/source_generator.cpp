@@ -18,14 +18,16 @@ SourceGenerator::SourceGenerator(Runtime& runtime, const PerSource<SourceRate>& 
 
 void SourceGenerator::emit_due_units() {
   while (true) {
-    const Source source =
-        get_due_time(Source::video) <= get_due_time(Source::audio) ? Source::video : Source::audio;
+    const Source source = options_.sends_video && get_due_time(Source::video) <= get_due_time(Source::audio)
+                              ? Source::video
+                              : Source::audio;
     if (get_due_time(source) > runtime_.now()) return timer_->start_at(get_due_time(source));
 
+    unit_age_ = runtime_.now() - get_due_time(source);
     Duration& offset = next_offsets_[source];
     Unit unit{.source = source,
               .sequence = next_sequences_[source]++,
-              .timestamp = options_.first_timestamp + offset,
+              .timestamp = options_.first_timestamp + timestamp_step_ + offset,
               .duration_us = static_cast<uint32_t>(rates_[source].unit_interval.count())};
     const size_t full_size = rates_[source].kbps * rates_[source].unit_interval.count() / 8000;
     const size_t payload_size = options_.has_full_payloads ? full_size : random_.draw_integer(16, 48);

@@ -16,6 +16,8 @@ struct SourceOptions {
   Duration max_dropout = 1500ms;
   /// Sizes the payloads for the declared bitrates. Otherwise they are tiny, which makes a run much cheaper.
   bool has_full_payloads = false;
+  /// Otherwise the channel declares video, but never gets a frame.
+  bool sends_video = true;
 };
 
 /// Emits the units of both sources in real time, with random payloads. After a pause of its runtime it
@@ -24,6 +26,12 @@ class SourceGenerator {
  public:
   SourceGenerator(Runtime& runtime, const PerSource<SourceRate>& rates, SourceOptions options,
                   std::function<void(Unit)> on_unit);
+
+  /// Captures nothing for `duration`, and then continues with the next timestamps.
+  void pause_capture(Duration duration) { start_time_ += duration; }
+  void step_timestamps(Duration step) { timestamp_step_ += step; }
+  /// During `on_unit`: how long ago the unit was captured.
+  Duration get_unit_age() const { return unit_age_; }
 
  private:
   Instant get_due_time(Source source) const {
@@ -35,7 +43,9 @@ class SourceGenerator {
   const PerSource<SourceRate> rates_;
   const SourceOptions options_;
   const std::function<void(Unit)> on_unit_;
-  const Instant start_time_;
+  Instant start_time_;
+  Duration timestamp_step_{};
+  Duration unit_age_{};
   Random random_;
   PerSource<uint64_t> next_sequences_;
   /// From the first timestamp.

@@ -1,0 +1,97 @@
+#include "roles/merger/arrival_history.h"
+
+#include <algorithm>
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration drift_window = 2s;
+/// Late units that gain less than min_catch_up_progress in this time follow a pause.
+constexpr Duration catch_up_timeout = 2s;
+constexpr Duration min_catch_up_progress = 20ms;
+/// A longer gap between two units lowers the offset without any catching up.
+constexpr Duration max_catch_up_gap = 500ms;
+/// An earlier unit starts no range of its own below this difference.
+constexpr Duration offset_resolution = 1ms;
+
+}  // namespace
+
+void ArrivalHistory::add_unit(const Unit& unit, Instant now) {
+  const SourceTime timestamp = unit.timestamp;
+  const Duration offset = now.time_since_epoch() - timestamp.time_since_epoch();
+  if (std::exchange(has_new_session_, false) || ranges_.empty()) {
+    // A new leader may have removed the previous session's last units from the log.
+    while (!ranges_.empty() && ranges_.back().start >= timestamp) ranges_.pop_back();
+    if (!ranges_.empty()) ranges_.back().last = std::min(ranges_.back().last, timestamp - 1us);
+    catch_up_.reset();
+    last_duration_ = unit.get_duration();
+    return start_range(timestamp, offset, now);
+  }
+  // A unit that is sent again keeps its first arrival.
+  if (timestamp <= ranges_.back().last) return;
+
+  const Duration gap = timestamp - ranges_.back().last - std::exchange(last_duration_, unit.get_duration());
+  if (!is_catching_up(now) || (gap > max_catch_up_gap && offset < ranges_.back().offset - jitter_tolerance))
+    catch_up_.reset();
+  if (catch_up_) lower_provisional_ranges(offset, now);
+
+  const Duration lateness = offset - ranges_.back().offset;
+  window_offset_ = std::min(window_offset_, offset);
+  if (lateness > jitter_tolerance && !catch_up_)
+    catch_up_ = {timestamp, ranges_.back().offset, offset, now + catch_up_timeout};
+  if (lateness > jitter_tolerance || lateness < -offset_resolution) {
+    start_range(timestamp, offset, now);
+  } else if (now - window_start_ >= drift_window) {
+    start_range(timestamp, window_offset_, now);
+    window_offset_ = Duration::max();
+  } else {
+    ranges_.back().last = timestamp;
+  }
+}
+
+void ArrivalHistory::start_range(SourceTime timestamp, Duration offset, Instant now) {
+  ranges_.push_back({timestamp, timestamp, offset});
+  window_offset_ = offset;
+  window_start_ = now;
+}
+
+void ArrivalHistory::lower_provisional_ranges(Duration offset, Instant now) {
+  const bool has_caught_up = offset <= catch_up_->min_offset + jitter_tolerance;
+  if (has_caught_up) offset = catch_up_->min_offset;
+  for (auto range = ranges_.rbegin(); range != ranges_.rend() && range->start >= catch_up_->start; ++range)
+    range->offset = std::min(range->offset, offset);
+  if (has_caught_up) {
+    catch_up_.reset();
+  } else if (offset <= catch_up_->progress_offset - min_catch_up_progress) {
+    catch_up_->progress_offset = offset;
+    catch_up_->deadline = now + catch_up_timeout;
+  }
+}
+
+SourceTime ArrivalHistory::remove_ranges_before(Instant time) {
+  SourceTime end = SourceTime::min();
+  for (; ranges_.size() > 1; ranges_.pop_front()) {
+    const Range& range = ranges_.front();
+    if (Instant(range.last.time_since_epoch() + range.offset) >= time) break;
+    end = range.last;
+  }
+  return end;
+}
+
+std::optional<Instant> ArrivalHistory::find_arrival_time(SourceTime timestamp, Instant now,
+                                                         bool assumes_catch_up) const {
+  std::optional<Instant> result;
+  for (auto range = std::ranges::lower_bound(ranges_, timestamp - max_skew, {}, &Range::last);
+       range != ranges_.end() && range->start <= timestamp + max_skew; ++range) {
+    const bool is_lowered = assumes_catch_up && is_catching_up(now) && range->start >= catch_up_->start;
+    const Instant time(timestamp.time_since_epoch() + (is_lowered ? catch_up_->min_offset : range->offset));
+    result = std::max(result.value_or(time), time);
+  }
+  return result;
+}
+
+bool ArrivalHistory::is_provisional(SourceTime timestamp, Instant now) const {
+  return is_catching_up(now) && timestamp + max_skew >= catch_up_->start;
+}
+
+}  // namespace tracksplit

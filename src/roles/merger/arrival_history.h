@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/core/unit.h"
+
+namespace tracksplit {
+
+/// When the recent units of one source arrived, without jitter: one offset from source time to local time per
+/// range of timestamps. A range keeps its offset whatever follows it, unless it is provisional.
+///
+/// A late unit follows either a pause of the publisher or a stall on its way. Its range starts with the
+/// offset of its actual arrival, and is provisional while the following units catch up. They can lower its
+/// offset to the one before the stall, and no further.
+class ArrivalHistory {
+ public:
+  /// A unit that is less late than this counts as on time.
+  static constexpr Duration jitter_tolerance = 100ms;
+
+  void add_unit(const Unit& unit, Instant now);
+  /// The timestamps of the next unit are unrelated to the earlier ones.
+  void start_session() { has_new_session_ = true; }
+  /// Removes the ranges that arrived before `time`, except for the last. Returns where they end.
+  SourceTime remove_ranges_before(Instant time);
+
+  /// Returns the latest arrival of the units that can share a bundle with `timestamp`, or nothing if none was
+  /// observed. With `assumes_catch_up`, a provisional range has the lowest offset that it can reach.
+  std::optional<Instant> find_arrival_time(SourceTime timestamp, Instant now, bool assumes_catch_up) const;
+  bool is_catching_up(Instant now) const { return catch_up_ && now < catch_up_->deadline; }
+  bool is_provisional(SourceTime timestamp, Instant now) const;
+
+ private:
+  struct Range {
+    SourceTime start;
+    /// The timestamp of its last unit.
+    SourceTime last;
+    Duration offset{};
+  };
+  struct CatchUp {
+    SourceTime start;
+    Duration min_offset{};
+    /// The offset at which `deadline` was last extended.
+    Duration progress_offset{};
+    Instant deadline;
+  };
+
+  void start_range(SourceTime timestamp, Duration offset, Instant now);
+  void lower_provisional_ranges(Duration offset, Instant now);
+
+  std::deque<Range> ranges_;
+  std::optional<CatchUp> catch_up_;
+  bool has_new_session_ = false;
+  Duration last_duration_{};
+  /// The lowest offset since `window_start_`, which follows a slow clock of the publisher.
+  Duration window_offset_{};
+  Instant window_start_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,247 @@
+// Every run checks the minimum delay of each unit at each viewer (`early_release`).
+
+#include "simulation/checks/scripted_run.h"
+
+namespace tracksplit {
+namespace {
+
+/// The parameter is the playout delay in seconds.
+class PlayoutDelayTest : public ScriptedRunTest, public testing::WithParamInterface<int> {
+ protected:
+  PlayoutDelayTest() {
+    plan.cluster.node_counts[Role::merger] = 7;
+    plan.cluster.node_counts[Role::edge] = 1;
+    plan.workloads.front().request.playout_delay = delay;
+    plan.workloads.front().request.languages = {"es"};
+  }
+
+  /// Returns once the live viewer receives bundles.
+  void start_broadcast() {
+    start_run();
+    run_for(delay);
+  }
+  void restart_node(SimulatedNode& node) {
+    SimulatedCluster::kill_node(node);
+    get_cluster().start_node(node);
+  }
+  /// The viewers resume on a new subscription.
+  void restart_edge() { restart_node(*get_cluster().list_nodes(Role::edge).front()); }
+
+  /// Pauses the leader and one follower for 3 s.
+  void interrupt_quorum(const std::function<void()>& on_pause = {}) {
+    std::vector<SimulatedNode*> majority = list_replicas();
+    majority.resize(2);
+    for (SimulatedNode* merger : majority) merger->host.pause();
+    if (on_pause) on_pause();
+    run_for(3s);
+    for (SimulatedNode* merger : majority) merger->host.resume();
+  }
+
+  /// The live viewer has read each incarnation as far as its pinned viewer.
+  void expect_complete_timeline(size_t incarnation_count) {
+    finish_run();
+    std::map<ChannelId, BundleIndex> end_bundles;
+    for (const auto& viewer : get_workload().get_viewers()) {
+      if (viewer.is_pinned) end_bundles.insert(viewer.end_bundles.begin(), viewer.end_bundles.end());
+    }
+    EXPECT_EQ(end_bundles.size(), incarnation_count);
+    EXPECT_EQ(get_live_viewer().end_bundles, end_bundles);
+  }
+
+  const Duration delay = GetParam() * 1s;
+};
+INSTANTIATE_TEST_SUITE_P(Seconds, PlayoutDelayTest, testing::Values(8, 20));
+
+TEST_P(PlayoutDelayTest, NewSessionAfterAPauseKeepsTheDelay) {
+  start_broadcast();
+  get_workload().get_generator().pause_capture(1h);
+  run_for(12s);
+  get_workload().restart_publisher();
+  run_for(delay + 8s);
+  expect_live_viewer(12500ms);
+  finish_run();
+}
+
+TEST_P(PlayoutDelayTest, PauseWithContinuousTimestampsKeepsTheDelay) {
+  start_broadcast();
+  get_workload().get_generator().pause_capture(4s);
+  run_for(delay + 12s);
+  expect_live_viewer(4200ms);
+  finish_run();
+}
+
+TEST_P(PlayoutDelayTest, DelayHidesAStalledPublisher) {
+  start_broadcast();
+  get_workload().get_publisher_host().pause();
+  run_for(3s);
+  get_workload().get_publisher_host().resume();
+  run_for(delay + 8s);
+  expect_live_viewer(200ms);
+  finish_run();
+}
+
+TEST_P(PlayoutDelayTest, DelayHidesALeaderFailover) {
+  start_broadcast();
+  SimulatedCluster::cut_power(*list_replicas().front());
+  run_for(delay + 4s);
+  expect_live_viewer(200ms);
+  finish_run();
+}
+
+TEST_P(PlayoutDelayTest, BroadcastWithoutVideoHasTheDelay) {
+  plan.workloads.front().source.sends_video = false;
+  start_broadcast();
+  run_for(4s);
+  expect_live_viewer(500ms);
+  finish_run();
+}
+
+TEST_P(PlayoutDelayTest, TimestampStepMovesNoEarlierBundle) {
+  start_broadcast();
+  get_workload().get_generator().step_timestamps(7s);
+  run_for(500ms);
+  restart_edge();
+  run_for(delay + 2s);
+  expect_live_viewer(1s);
+  finish_run();
+}
+
+TEST_P(PlayoutDelayTest, RestartedMergersKeepTheDelayAcrossATimestampStep) {
+  start_broadcast();
+  get_workload().get_generator().step_timestamps(7s);
+  run_for(2s);
+  for (SimulatedNode* merger : list_replicas()) restart_node(*merger);
+  restart_edge();
+  run_for(delay + 4s);
+  expect_live_viewer(2s);
+  finish_run();
+}
+
+TEST_P(PlayoutDelayTest, RestartedMergersHoldTheEndOfABroadcast) {
+  start_broadcast();
+  get_workload().end_stream();
+  run_for(500ms);
+  for (SimulatedNode* merger : list_replicas()) restart_node(*merger);
+  restart_edge();
+  finish_run();
+  EXPECT_LT(get_live_viewer().longest_gap / 1ms, 2000);
+}
+
+TEST_P(PlayoutDelayTest, RestartedLastCopyHoldsItsBundlesAndItsSalvage) {
+  start_broadcast();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  for (SimulatedNode* merger : replicas) SimulatedCluster::kill_node(*merger);
+  for (SimulatedNode* merger : replicas) {
+    if (merger != replicas.front()) get_cluster().wipe_node(*merger);
+    get_cluster().start_node(*merger);
+  }
+  restart_edge();
+  size_t salvage_count = 0;
+  const Viewer recorder(get_workload().get_viewer_host(),
+                        {.addresses = get_cluster().list_client_addresses(Role::edge),
+                         .channel = "news",
+                         .cursor = Cursor{ChannelId{1}, first_salvage_bundle},
+                         .pin_incarnation = true},
+                        {.on_bundle = [&](const Bundle&) { ++salvage_count; }});
+  run_for(delay - 3s);
+  EXPECT_EQ(salvage_count, 0);
+  run_for(6s);
+  EXPECT_GT(salvage_count, 0);
+  finish_run();
+}
+
+TEST_P(PlayoutDelayTest, PauseOfAnEdgeDoesNotRepeatAfterTheDelay) {
+  plan.cluster.node_counts[Role::edge] = 2;
+  plan.cluster.edge.max_direct_edge_count = 1;
+  start_broadcast();
+  for (SimulatedNode* paused : get_cluster().list_nodes(Role::edge)) {
+    std::deque<Viewer> viewers;
+    std::map<std::string, Duration> last_times;
+    Duration longest_gap{};
+    for (const std::string& address : get_cluster().list_client_addresses(Role::edge)) {
+      viewers.emplace_back(
+          get_workload().get_viewer_host(),
+          ViewerOptions{
+              .addresses = {address}, .channel = "news", .cursor = get_live_viewer().viewer->get_cursor()},
+          Viewer::Handlers{.on_bundle = [&, address](const Bundle&) {
+            const Duration now = run->get_simulation().get_time();
+            Duration& last_time = last_times.try_emplace(address, now).first->second;
+            longest_gap = std::max(longest_gap, now - std::exchange(last_time, now));
+          }});
+    }
+    run_for(4s);
+    paused->host.pause();
+    run_for(3s);
+    paused->host.resume();
+    run_for(2s);
+    longest_gap = {};
+    run_for(delay);
+    EXPECT_EQ(last_times.size(), 2);
+    EXPECT_LT(longest_gap / 1ms, 500);
+  }
+  finish_run();
+}
+
+TEST_P(PlayoutDelayTest, FirstViewerOfAnEdgeStartsAtOnce) {
+  start_broadcast();
+  restart_edge();
+  get_workload().add_live_viewer();
+  run_for(1s);
+  EXPECT_GT(get_workload().get_viewers().back().bundle_count, 0);
+  finish_run();
+}
+
+TEST_P(PlayoutDelayTest, NewViewerStartsInTheIncarnationThatIsDue) {
+  start_broadcast();
+  interrupt_quorum();
+  get_workload().add_live_viewer();
+  const auto& viewer = get_workload().get_viewers().back();
+  run_for(1s);
+  EXPECT_GT(viewer.bundle_count, 0);
+  finish_run();
+  EXPECT_EQ(viewer.end_bundles.size(), 2);
+}
+
+TEST_P(PlayoutDelayTest, UnitsThatAPausedLeaderLogsLateDoNotDelayTheSuccessor) {
+  start_broadcast();
+  // Unaware of the interruption, the resumed leader logs the units that wait in its socket.
+  get_network().partition(list_replicas().front()->host,
+                          get_cluster().list_nodes(Role::coordinator).front()->host);
+  interrupt_quorum();
+  run_for(1s);
+  get_network().heal_partitions();
+  run_for(delay + 2s);
+  expect_live_viewer(2s);
+  expect_complete_timeline(2);
+}
+
+TEST_P(PlayoutDelayTest, ViewerReadsEveryIncarnationOfTwoLostQuorums) {
+  start_broadcast();
+  interrupt_quorum();
+  run_for(2s);
+  interrupt_quorum();
+  run_for(delay + 2s);
+  expect_live_viewer(2s);
+  expect_complete_timeline(3);
+}
+
+TEST_P(PlayoutDelayTest, ViewerThatHasJustChangedIncarnationSurvivesAnotherLostQuorum) {
+  start_broadcast();
+  interrupt_quorum();
+  run_for(delay + 1s);
+  interrupt_quorum();
+  run_for(delay + 2s);
+  expect_live_viewer(2s);
+  expect_complete_timeline(3);
+}
+
+TEST_P(PlayoutDelayTest, ViewerThatResumesDuringALostQuorumContinuesAtItsCursor) {
+  start_broadcast();
+  interrupt_quorum([this] { restart_edge(); });
+  run_for(delay + 2s);
+  expect_live_viewer(2s);
+  expect_complete_timeline(2);
+}
+
+}  // namespace
+}  // namespace tracksplit
