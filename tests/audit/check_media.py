@@ -7,7 +7,7 @@ from itertools import pairwise
 from check_publishers import Violation
 from fallback_marks import has_consistent_marks, lacks_analysis
 from media_clients import BEEP_FRAME_PHASE, FRAME_RATE
-from media_decoder import BLACK_INDEX, MIN_BEEP_DURATION_S, Content
+from media_decoder import MIN_BEEP_DURATION_S, Content
 from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, KEYFRAME, MAX_SKEW_US, REPEATED,
                       UNTRANSLATED, VIDEO, WITHHELD, Bundle, OutputUnit, Unit, compute_crc32c)
 from record import EncoderSession
@@ -17,7 +17,6 @@ FRAME_INTERVAL_US = 1e6 / FRAME_RATE
 # RTMP rounds to milliseconds, and audio may be 10 ms from the encoder's clock.
 MAX_TIMESTAMP_ERRORS_US = (1_100, 11_000)
 MAX_KEYFRAME_INTERVAL_US = 2_100_000
-REORDER_FRAME_COUNT = 2
 BEEP_INTERVAL_US = 1_000_000
 # A beep is expected only if the frames this far around it exist, so that no restart has cut it.
 BEEP_MARGIN_FRAME_COUNT = 9
@@ -96,36 +95,20 @@ def check_beeps(frames: list[Unit], content: Content, is_truncated: bool = False
                 yield Violation("content_skew", f"{frame[:4]} {skew_us=}")
 
 
-def is_reordering_substitute(frames: list[Unit], index: int, content: Content, has_lost_quorum: bool) -> bool:
-    """Whether `frames[index]` shows the substitute for a picture that a cut among B-frames has lost."""
-    frame = frames[index]
-    picture_index = content.pictures.get(frame.timestamp_us, BLACK_INDEX)
-    if picture_index == BLACK_INDEX or abs(picture_index - frame.sequence) > REORDER_FRAME_COUNT:
-        return False
-    following = frames[index + 1:index + 1 + REORDER_FRAME_COUNT]
-    is_at_quorum_loss = has_lost_quorum and len(following) < REORDER_FRAME_COUNT
-    is_at_reconnect = any(unit.sequence < frame.sequence for unit in following)
-    is_repeat = index > 0 and picture_index == content.pictures.get(frames[index - 1].timestamp_us)
-    return (is_at_quorum_loss or is_at_reconnect) and (picture_index > frame.sequence or is_repeat)
-
-
-def check_content(frames: list[Unit], content: Content, has_b_frames: bool,
-                  has_lost_quorum: bool) -> Iterator[Violation]:
+def check_content(frames: list[Unit], content: Content) -> Iterator[Violation]:
     for error in content.errors:
         yield Violation("decoder_error", error)
     for index, frame in enumerate(frames):
         picture_index = content.pictures.get(frame.timestamp_us)
         is_marked_repeat = (frame.flags & REPEATED and index > 0 and picture_index is not None
                             and picture_index == content.pictures.get(frames[index - 1].timestamp_us))
-        if frame.payload and picture_index != frame.sequence and not is_marked_repeat and not (
-                has_b_frames and is_reordering_substitute(frames, index, content, has_lost_quorum)):
+        if frame.payload and picture_index != frame.sequence and not is_marked_repeat:
             yield Violation("wrong_picture", f"{frame[:4]} {picture_index=}")
     yield from check_beeps(frames, content)
 
 
 def check_media_output(language: str, bundles: list[Bundle], content: Content, sessions: list[EncoderSession],
-                       is_first_incarnation: bool, is_last_incarnation: bool,
-                       has_lost_quorum: bool) -> Iterator[Violation]:
+                       is_first_incarnation: bool, is_last_incarnation: bool) -> Iterator[Violation]:
     audio_counts: Counter[int] = Counter()
     for bundle in bundles:
         yield from check_marks(language, bundle)
@@ -141,4 +124,4 @@ def check_media_output(language: str, bundles: list[Bundle], content: Content, s
         yield Violation("missing_unit", f"the output ends with {[unit[:4] for unit in frames[-1:]]} "
                                         f"frame_count={sessions[-1].frame_count}")
     yield from check_keyframes([frame for bundle in bundles for frame in bundle.video_frames])
-    yield from check_content(frames, content, any(each.has_b_frames for each in sessions), has_lost_quorum)
+    yield from check_content(frames, content)

@@ -170,8 +170,7 @@ class Checker:
         sessions = [session for session in self.record.encoder_sessions if session.channel == channel]
         lost = find_lost_incarnation(self.record, channel, incarnation)
         yield from check_media_output(language, bundles, content, sessions or [EncoderSession(channel, None)],
-                                      incarnation == min(incarnations), incarnation == max(incarnations),
-                                      lost is not None)
+                                      incarnation == min(incarnations), incarnation == max(incarnations))
         for client in self.record.viewers:
             request = client.get_request()
             if client.is_browser and request and request[:2] == (channel, language):

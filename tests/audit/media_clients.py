@@ -58,8 +58,7 @@ class Encoder:
         frame_counts = re.findall(rb"frame=(\d+)", await process.stdout.read())
         forwarder.cancel()
         is_complete = await process.wait() == 0 and self.stop_request.is_set()
-        return EncoderSession(self.channel, int(frame_counts[-1]) if is_complete else None,
-                              has_b_frames="-bf" in OUTPUT_ARGUMENTS[self.protocol].split())
+        return EncoderSession(self.channel, int(frame_counts[-1]) if is_complete else None)
 
     async def run_until_finished(self) -> None:
         port_index = 0

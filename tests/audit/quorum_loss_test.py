@@ -11,7 +11,7 @@ from media_checker_test import (CHANNEL, DATE_RANGE, FRAGMENT_FORMAT, FRAME_COUN
 from media_decoder import BLACK_INDEX, Content
 from protocol import LANGUAGES, REPEATED, VIDEO, Bundle, Cursor, SalvageAvailable, WatchAccepted, WatchRequest
 from quorum_loss import find_lost_incarnation
-from record import Client, EncoderSession, Event, Interval, QuorumLoss, Record
+from record import Client, Event, Interval, QuorumLoss, Record
 
 OUTAGE = Interval(10, 20)
 END_TAG = "#EXT-X-ENDLIST\n"
@@ -121,33 +121,20 @@ class HlsTruncationTest(unittest.TestCase):
                 self.assertEqual(find_violation_kinds(record), {"content_skew"})
 
 
-def is_accepted(sequences: list[int], picture_indexes: list[int | None], has_b_frames: bool = True,
-                has_lost_quorum: bool = True) -> bool:
+def is_accepted(sequences: list[int], picture_indexes: list[int | None]) -> bool:
     frames = [make_output(VIDEO, 0, sequence, b"payload", 1).unit._replace(timestamp_us=index)
               for index, sequence in enumerate(sequences)]
     content = Content({time: index for time, index in enumerate(picture_indexes) if index is not None})
-    return not list(check_content(frames, content, has_b_frames, has_lost_quorum))
+    return not list(check_content(frames, content))
 
 
 class SubstitutePictureTest(unittest.TestCase):
-    def test_accepts_repeated_or_later_picture_at_quorum_loss(self) -> None:
-        self.assertTrue(is_accepted([5, 6, 7], [5, 6, 6]))
-        self.assertTrue(is_accepted([5, 6, 7], [5, 5, 8]))
-
-    def test_accepts_only_repeat_or_later_picture_at_reconnect(self) -> None:
-        for has_lost_quorum in (False, True):
-            self.assertTrue(is_accepted([5, 6, 0, 1], [5, 8, 0, 1], has_lost_quorum=has_lost_quorum))
-            self.assertTrue(is_accepted([5, 6, 0, 1], [5, 5, 0, 1], has_lost_quorum=has_lost_quorum))
-            self.assertFalse(is_accepted([5, 6, 0, 1], [5, 4, 0, 1], has_lost_quorum=has_lost_quorum))
-            self.assertFalse(is_accepted([5, 6, 0, 1], [5, 6, 6, 1], has_lost_quorum=has_lost_quorum))
-
-    def test_rejects_substitute_without_b_frames(self) -> None:
-        self.assertFalse(is_accepted([5, 6, 7], [5, 6, 6], has_b_frames=False))
-        self.assertFalse(is_accepted([5, 6, 0, 1], [5, 8, 0, 1], has_b_frames=False))
-
-    def test_rejects_substitute_without_quorum_loss(self) -> None:
-        self.assertFalse(is_accepted([5, 6, 7], [5, 6, 6], has_lost_quorum=False))
-        self.assertFalse(is_accepted([5, 6, 7], [5, 6, 8], has_lost_quorum=False))
+    def test_rejects_unmarked_substitute_at_a_cut(self) -> None:
+        self.assertTrue(is_accepted([5, 6, 0, 1], [5, 6, 0, 1]))
+        self.assertFalse(is_accepted([5, 6, 7], [5, 6, 6]))
+        self.assertFalse(is_accepted([5, 6, 7], [5, 6, 8]))
+        self.assertFalse(is_accepted([5, 6, 0, 1], [5, 8, 0, 1]))
+        self.assertFalse(is_accepted([5, 6, 0, 1], [5, 5, 0, 1]))
 
     def test_rejects_other_pictures_and_earlier_frames(self) -> None:
         self.assertFalse(is_accepted([5, 6, 7], [5, 6, 5]))
@@ -164,7 +151,7 @@ class SubstitutePictureTest(unittest.TestCase):
                   for sequence, flags in ((5, 0), (6, REPEATED))]
         for picture_index, violation_count in ((5, 0), (4, 1), (BLACK_INDEX, 1)):
             content = Content({5: 5, 6: picture_index})
-            self.assertEqual(len(list(check_content(frames, content, False, False))), violation_count)
+            self.assertEqual(len(list(check_content(frames, content))), violation_count)
 
     def test_accepts_in_hls_only_references_beside_their_frame(self) -> None:
         frames = tuple(make_output(VIDEO, 0, sequence, b"payload", 1) for sequence in (4, 5, 6))
@@ -173,16 +160,12 @@ class SubstitutePictureTest(unittest.TestCase):
         self.assertFalse(is_reference_picture(bundles, time_us - 8_001, 4))
         self.assertFalse(is_reference_picture(bundles, time_us, 3))
 
-    def test_takes_b_frames_and_quorum_loss_from_record(self) -> None:
-        for has_b_frames, has_lost_quorum in ((True, True), (True, False), (False, True)):
-            record = make_lost_record()
-            record.encoder_sessions = [EncoderSession(CHANNEL, FRAME_COUNT, has_b_frames)]
-            record.quorum_losses = record.quorum_losses if has_lost_quorum else []
-            # The frame before the withheld one repeats its predecessor's picture.
-            bundles = make_bundles(LANGUAGES[0], video_arguments=f"-vf loop=1:1:{WITHHELD_INDEX - 1}")
-            record.viewers[0] = make_viewer(LANGUAGES[0], bundles)
-            self.assertEqual("wrong_picture" in find_violation_kinds(record),
-                             not (has_b_frames and has_lost_quorum))
+    def test_rejects_unmarked_repeat_at_quorum_loss(self) -> None:
+        record = make_lost_record()
+        # The frame before the withheld one repeats its predecessor's picture.
+        bundles = make_bundles(LANGUAGES[0], video_arguments=f"-vf loop=1:1:{WITHHELD_INDEX - 1}")
+        record.viewers[0] = make_viewer(LANGUAGES[0], bundles)
+        self.assertIn("wrong_picture", find_violation_kinds(record))
 
 
 if __name__ == "__main__":

@@ -83,7 +83,6 @@ class EncoderSession(NamedTuple):
 
     channel: str
     frame_count: int | None
-    has_b_frames: bool = False
 
 
 class HttpResponse(NamedTuple):

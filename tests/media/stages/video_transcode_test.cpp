@@ -86,6 +86,31 @@ TEST_P(EncoderReconnect, EachSessionShowsOnlyItsOwnPictures) {
     EXPECT_EQ(get_picture_index(pictures[cut_position + index]), keyframe_interval + index);
 }
 
+TEST_P(EncoderReconnect, EveryCutShowsOwnPicturesOrMarkedRepetitions) {
+  const ClipDirectory clips;
+  const std::vector<Unit> clip = generate_counting_clip(clips, fmt::format("-bf {}", GetParam()));
+  // The first group of pictures is sent once for each cut, with later timestamps each time.
+  std::vector<Unit> input;
+  std::vector<int> expected_indexes;
+  for (size_t frame_count = 1; frame_count < keyframe_interval; ++frame_count) {
+    const Duration offset = input.empty() ? 0us : input.back().timestamp + 133ms - clip[0].timestamp;
+    for (size_t index = 0; index < frame_count; ++index) {
+      input.emplace_back(clip[index]).timestamp += offset;
+      expected_indexes.push_back(static_cast<int>(index));
+    }
+  }
+
+  const std::vector<Unit> output = process_units(make_stage_offer("face_blur", Source::video), input);
+  const auto pictures = clips.decode_video(output, width, height);
+  ASSERT_EQ(pictures.size(), input.size());
+  for (size_t index = 1; index < pictures.size(); ++index) {
+    const bool is_repeated = output[index].has_flag(unit_flags::repeated);
+    EXPECT_EQ(get_picture_index(pictures[index]),
+              is_repeated ? get_picture_index(pictures[index - 1]) : expected_indexes[index])
+        << index;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Sources, EncoderReconnect, testing::Values(2, 7));
 
 TEST(VideoTranscode, AnswersWithoutLookAheadWhenTheSourceHasNoBFrames) {
