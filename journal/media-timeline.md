@@ -62,7 +62,7 @@ These seeds guided the changes.
 An audio packet that was sent twice counted as a step back of its clock, so six of them left 128 ms of skew. A step back that
 leaves the distance now stays, like a loss, and so does one that is too small to show in the distance. That needed a check of the
 other source's cadence: without it, one seed took a common step of 40 ms for surplus frames. Seeds up to 51,000 pass again. Of the next 17,000,
-which guided nothing, one fails: 58526 moves a correct timestamp, by the smoothing of at most 10 ms.
+which guided nothing, one failed: [58526](bug-timeline-smooths-losses.md).
 
 ## What cannot be decided
 

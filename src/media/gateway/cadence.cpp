@@ -18,12 +18,19 @@ constexpr Duration max_rounding_error = 2ms;
 /// The times of a variable frame rate are correct, so they move only this far.
 constexpr Duration max_smoothing = max_skew / 4;
 
+/// Lost frames make a step a multiple of its neighbour, which is no jitter.
+bool is_multiple(Duration first, Duration second) {
+  const auto [shorter, longer] = std::minmax(first, second);
+  const int64_t factor = shorter > 4 * max_rounding_error ? (longer + shorter / 2) / shorter : 1;
+  return abs(longer - factor * shorter) <= max_rounding_error * (factor + 1) / 2;
+}
+
 }  // namespace
 
 void Cadence::add_time(Duration time) {
   const Duration deviation = time - get_next_time();
   const Duration step = time - std::exchange(last_time_, time);
-  const bool is_irregular = abs(step - std::exchange(last_step_, step)) > max_rounding_error;
+  const bool is_irregular = !is_multiple(step, std::exchange(last_step_, step));
   if (++frame_count_ > 2) {
     const int64_t averaged_count = std::min(frame_count_ - 2, window_frame_count);
     jitter_ += (std::min(abs(deviation), max_skew) - jitter_) / averaged_count;

@@ -261,6 +261,12 @@ TEST(TimelineTest, CorrectTimestampsStayUnderRandomLossesAndDelays) {
   }
 }
 
+TEST(TimelineTest, FrequentLossesAreNotSmoothedLikeJitter) {
+  std::vector<Sample> samples = FaultyEncoder(58526).generate_lossy_stream();
+  run_timeline(samples);
+  for (const Sample& sample : samples) ASSERT_LE(abs(sample.timeline_time - sample.capture_time), 1ms);
+}
+
 TEST(TimelineTest, StepThatCorrectsADriftStays) {
   for (const Source source : all_sources) {
     for (const int sign : {-1, 1}) {
