@@ -12,8 +12,8 @@ using testing::HasSubstr;
 
 class ParameterChangeTest : public ScriptedRunTest {
  protected:
-  void start_cluster() {
-    plan.cluster.node_counts[Role::merger] = 5;
+  void start_cluster(size_t merger_count = 5) {
+    plan.cluster.node_counts[Role::merger] = merger_count;
     start_run([this](const SimulatedRuntime&, const SimulatedRuntime&, const Frame& frame) {
       if (frame.type != OfferLease::type) return;
       const TrackConfig track = decode<OfferLease>(frame.body).track;
@@ -124,7 +124,8 @@ TEST_F(ParameterChangeTest, DeposedCoordinatorEndsTheRequest) {
 }
 
 TEST_F(ParameterChangeTest, SurvivesRestartsOfAllReplicasWithoutACoordinator) {
-  start_cluster();
+  // Most mergers have no configuration of the channel.
+  start_cluster(/*merger_count=*/12);
   const std::vector<SimulatedNode*> replicas = list_replicas();
   // The preferred leader misses the change, so even its stored view lacks it.
   SimulatedCluster::kill_node(*replicas[0]);

@@ -8,8 +8,12 @@ using LargeDirectoryTest = ControlPlaneTest;
 TEST_F(LargeDirectoryTest, OneStandbyTakesOverAlthoughTheLoadOutlastsTheTakeoverTimeout) {
   start_cluster(3);
   store_state_.load_time = 5s;
-  kill_coordinator(get_leader());
-  simulation_.run_for(7s);
+  TestCoordinator& old_leader = get_leader();
+  kill_coordinator(old_leader);
+  simulation_.run_for(1500ms);
+  start_coordinator(old_leader);
+  simulation_.run_for(4700ms);
+  EXPECT_NE(&get_leader(), &old_leader);
   EXPECT_EQ(execute_request({AdminAction::revoke_credential, "token"}), AdminOutcome::ok);
   EXPECT_EQ(get_status()["counters"]["election_count"], 1);
 }
