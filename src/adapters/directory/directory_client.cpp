@@ -30,6 +30,12 @@ void send_snapshot(Link& link, DirectoryUpdate snapshot, const FetchView& reques
   link.send(snapshot);
 }
 
+bool may_dial(Role role, const NodeEntry& peer) {
+  if (peer.state != NodeState::up || is_processor(role)) return false;
+  return peer.role == Role::merger || (role == Role::merger && is_processor(peer.role)) ||
+         (role == Role::edge && peer.role == Role::edge);
+}
+
 }  // namespace
 
 class DirectoryClient::Impl {
@@ -64,6 +70,7 @@ class DirectoryClient::Impl {
     activity_timer_.emplace(runtime_, activity_report_interval, [this] {
       if (is_registered_ && handlers_.measure_activity) send(handlers_.measure_activity());
     });
+    for (const std::string& address : options_.coordinator_addresses) runtime_.prefetch_address(address);
     next_coordinator_index_ = runtime_.generate_random();
     next_merger_index_ = runtime_.generate_random();
     dial_coordinator();
@@ -350,6 +357,8 @@ class DirectoryClient::Impl {
     if (stores_view) cache_.schedule_view(has_block_change);
     if (has_block_change && handlers_.on_block_change) handlers_.on_block_change();
     for (const NodeId node : changes.nodes) {
+      if (const NodeEntry* entry = view_.find_node(node); entry != nullptr && may_dial(self_.role, *entry))
+        runtime_.prefetch_address(entry->peer_address);
       if (handlers_.on_node_change) handlers_.on_node_change(node);
     }
     for (const ChannelId channel : changes.channels) {

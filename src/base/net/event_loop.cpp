@@ -1,6 +1,7 @@
 #include "base/net/event_loop.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -244,6 +245,14 @@ std::string EventLoop::get_process_status() const {
 
 std::unique_ptr<Connection> EventLoop::connect(const std::string& address) {
   return std::make_unique<TcpConnection>(impl_->tcp, address, impl_->options.tls.get());
+}
+
+void EventLoop::prefetch_address(const std::string& address) {
+  try {
+    if (!parse_numeric_address(address)) impl_->tcp.resolver.prefetch_address(address);
+  } catch (const std::system_error& error) {
+    spdlog::debug("cannot resolve address={:?}: {}", address, error.what());
+  }
 }
 
 std::unique_ptr<Listener> EventLoop::listen(const std::string& address, AcceptHandler on_accept) {

@@ -71,6 +71,7 @@ class EventLoop final : public Runtime {
   bool is_overrunning() const override;
   std::string get_process_status() const override;
   std::unique_ptr<Connection> connect(const std::string& address) override;
+  void prefetch_address(const std::string& address) override;
   std::unique_ptr<Listener> listen(const std::string& address, AcceptHandler on_accept) override;
   std::unique_ptr<Listener> listen_for_clients(const std::string& address, AcceptHandler on_accept) override;
   std::unique_ptr<Timer> create_timer(std::function<void()> on_expiry) override;

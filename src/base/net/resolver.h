@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <variant>
 
 #include "base/core/lifetime.h"
@@ -22,13 +23,21 @@ class Resolver {
 
   /// Calls `on_result` from the task queue, unless `caller` has expired by then.
   void resolve_address(const std::string& address, LifetimeToken caller, Handler on_result);
+  /// Resolves `address` in the background, a few at a time, for find_last_result.
+  void prefetch_address(const std::string& address);
+  /// Returns the addresses of the latest lookup of `address` that succeeded, or none.
+  std::vector<SocketAddress> find_last_result(const std::string& address);
 
  private:
+  void start_lookup(const std::string& address);
+  void start_prefetches();
   void rotate_addresses(const std::string& name, std::vector<SocketAddress>& addresses);
   void finish_lookup(const std::string& address, Result result);
 
   std::shared_ptr<TaskQueue> tasks_;
   std::map<std::string, std::vector<std::pair<LifetimeToken, Handler>>> handlers_by_address_;
+  std::map<std::string, std::vector<SocketAddress>> last_results_;
+  std::set<std::string> queued_prefetches_;
   /// Only for names with several addresses.
   std::map<std::string, size_t> next_start_indexes_;
 };

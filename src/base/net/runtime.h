@@ -139,6 +139,8 @@ class Runtime {
 
   /// Messages may be sent at once; they leave when the connection is established.
   virtual std::unique_ptr<Connection> connect(const std::string& address) = 0;
+  /// A hint that connect() may follow, and must not depend on a name server then.
+  virtual void prefetch_address(const std::string& /*address*/) {}
   /// Throws std::system_error if `address` cannot be bound.
   virtual std::unique_ptr<Listener> listen(const std::string& address, AcceptHandler on_accept) = 0;
   /// Like listen, for publishers and viewers, who have no node credentials.

@@ -15,6 +15,8 @@ constexpr size_t read_block_size = 256 * 1024;
 constexpr size_t min_read_size = 32 * 1024;
 /// Bounds the ciphertext in flight, so that a backlog stays in output_, where get_queued_size counts it.
 constexpr size_t max_ciphertext_size = 128 * 1024;
+/// After this time, a connection uses the addresses of an earlier lookup, if there was one.
+constexpr Duration max_lookup_time = 50ms;
 
 }  // namespace
 
@@ -60,17 +62,34 @@ TcpConnection::TcpConnection(TcpContext& context, const std::string& address, co
       attach_socket(start_connect(*numeric_address));
       return;
     }
-    lookup_lifetime_ = std::make_unique<Lifetime>();
-    context_.resolver.resolve_address(address, lookup_lifetime_->get_token(),
-                                      [this](const Resolver::Result& result) {
-                                        if (const auto* reason = std::get_if<std::string>(&result))
-                                          return close_and_notify(*reason);
-                                        untried_addresses_ = std::get<std::vector<SocketAddress>>(result);
-                                        connect_to_next_address();
-                                      });
+    start_lookup(address);
   } catch (const std::system_error& error) {
     defer_task([this, reason = std::string(error.what())] { close_and_notify(reason); });
   }
+}
+
+void TcpConnection::start_lookup(const std::string& address) {
+  const auto try_connect = [this](std::vector<SocketAddress> addresses) {
+    if (addresses.empty()) return false;
+    lookup_lifetime_.reset();
+    untried_addresses_ = std::move(addresses);
+    connect_to_next_address();
+    return true;
+  };
+  lookup_lifetime_ = std::make_unique<Lifetime>();
+  context_.resolver.resolve_address(address, lookup_lifetime_->get_token(),
+                                    [this, address, try_connect](const Resolver::Result& result) {
+                                      deferred_task_.reset();
+                                      const auto* reason = std::get_if<std::string>(&result);
+                                      if (reason == nullptr) {
+                                        try_connect(std::get<std::vector<SocketAddress>>(result));
+                                      } else if (!try_connect(context_.resolver.find_last_result(address))) {
+                                        close_and_notify(*reason);
+                                      }
+                                    });
+  deferred_task_ = context_.runtime.create_timer(
+      [this, address, try_connect] { try_connect(context_.resolver.find_last_result(address)); });
+  deferred_task_->start_at(context_.runtime.now() + max_lookup_time);
 }
 
 TcpConnection::~TcpConnection() { close_transport(); }

@@ -68,6 +68,7 @@ class TcpConnection final : public FramedConnection {
   SharedWriteBatch::Write* find_shared_write();
   /// Puts the unsent part of `write` before the queued output, and cancels the write.
   void requeue_shared_write(SharedWriteBatch::Write& write);
+  void start_lookup(const std::string& address);
   void connect_to_next_address();
   void drop_incomplete_message();
   void attach_socket(UniqueDescriptor socket);

@@ -2,13 +2,24 @@
 #include <gmock/gmock.h>
 #include <netdb.h>
 
+#include <atomic>
+
 #include "base/net/event_loop.h"
+
+namespace {
+
+enum class NameServerState : uint8_t { working, failing, silent };
+std::atomic<NameServerState> name_server_state = NameServerState::working;
+
+}  // namespace
 
 /// Gives the name "edges.test" three loopback addresses.
 extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* hints, addrinfo** result) {
   static const auto look_up = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
   if (std::string_view(name) != "edges.test" || (hints->ai_flags & AI_NUMERICHOST) != 0)
     return look_up(name, service, hints, result);
+  name_server_state.wait(NameServerState::silent);
+  if (name_server_state == NameServerState::failing) return EAI_AGAIN;
   for (const char* host : {"127.0.0.11", "127.0.0.12", "127.0.0.13"}) {
     if (const int error = look_up(host, service, hints, result)) return error;
     result = &(*result)->ai_next;
@@ -39,6 +50,26 @@ TEST(Resolver, ConnectionsSkipADeadAddressAndSpreadOverTheOthers) {
     loop.run();
   }
   EXPECT_THAT(accepted_counts, testing::ElementsAre(4, 2));
+}
+
+TEST(Resolver, ConnectionsUseTheLastResultWhileTheNameServerFailsOrIsSilent) {
+  EventLoop loop;
+  int accepted_count = 0;
+  const auto listener = loop.listen("127.0.0.12:0", [&](std::unique_ptr<Connection>) {
+    ++accepted_count;
+    loop.stop();
+  });
+  const std::string port = listener->get_address().substr(listener->get_address().find(':'));
+  const auto timeout = loop.create_timer([&] { loop.stop(); });
+  for (const auto state : {NameServerState::working, NameServerState::failing, NameServerState::silent}) {
+    name_server_state = state;
+    const auto connection = loop.connect("edges.test" + port);
+    timeout->start_at(loop.now() + 20s);
+    loop.run();
+  }
+  EXPECT_EQ(accepted_count, 3);
+  name_server_state = NameServerState::failing;
+  name_server_state.notify_all();
 }
 
 }  // namespace
