@@ -9,6 +9,7 @@
 #include "protocol/peer/control_messages.h"
 #include "protocol/peer/lease_messages.h"
 #include "protocol/peer/link_messages.h"
+#include "protocol/peer/reachability_messages.h"
 #include "protocol/peer/replication_messages.h"
 #include "protocol/peer/stream_messages.h"
 #include "protocol/stored/cluster_event.h"
@@ -61,7 +62,7 @@ constexpr auto all_message_checks = message_checks<
     RecoveryAnswer, RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply, WatchLeader, UnwatchLeader,
     LeaderNotice, CloseStream, OpenInput, InputUnit, EndInput, InputProgress, Subscribe, ReportAudience,
     SubscribeAccepted, VideoPart, AudioPart, OutputEnded, SwitchServer, ServerBusy, MergerLag, ReferenceFrame,
-    ReportActivity, EventQuery, EventPage, LogEntry>;
+    ReportActivity, ReportUnreachable, EventQuery, EventPage, LogEntry>;
 
 /// Returns the frames of `stream`, encoded again, and the text of the error that ended it.
 std::string split_stream(const Bytes& stream, size_t read_size) {

@@ -179,8 +179,20 @@ void SimulatedNetwork::isolate_host(const SimulatedRuntime& host) {
   }
 }
 
+void SimulatedNetwork::refuse_dials(const SimulatedRuntime& client, const SimulatedRuntime& server) {
+  dial_refusals_.emplace(&client, &server);
+  for (const SocketId id : list_sockets(server)) {
+    Socket& socket = *sockets_[id];
+    if (socket.address.empty() || socket.peer->host != &client || !socket.is_established) continue;
+    send_reset(socket);
+    send_reset(*socket.peer);
+  }
+}
+
 void SimulatedNetwork::heal_partitions() {
   blocks_.clear();
+  dial_blocks_.clear();
+  dial_refusals_.clear();
   retry_blocked_streams();
 }
 
@@ -257,7 +269,9 @@ std::vector<SimulatedNetwork::SocketId> SimulatedNetwork::list_sockets(const Sim
 bool SimulatedNetwork::is_blocked(const Socket& receiver) const {
   const SimulatedRuntime* sender_host = receiver.peer->host;
   if (!sender_host->has_power() || !receiver.host->has_power()) return true;
-  return blocks_.contains({sender_host, receiver.host}) ||
+  const HostPair dial =
+      receiver.address.empty() ? HostPair(receiver.host, sender_host) : HostPair(sender_host, receiver.host);
+  return dial_blocks_.contains(dial) || blocks_.contains({sender_host, receiver.host}) ||
          (!receiver.is_established && blocks_.contains({receiver.host, sender_host}));
 }
 
@@ -352,7 +366,8 @@ void SimulatedNetwork::read_socket(SocketId id) {
 
 void SimulatedNetwork::accept_socket(Socket& socket) {
   const auto listener = listeners_.find(socket.address);
-  if (listener == listeners_.end() || hosts_by_address_.at(socket.address) != socket.host) {
+  if (listener == listeners_.end() || hosts_by_address_.at(socket.address) != socket.host ||
+      dial_refusals_.contains({socket.peer->host, socket.host})) {
     send_segment(*socket.peer,
                  {.kind = Segment::Kind::end, .end_reason = "connect failed: Connection refused"});
     return close_socket(socket);

@@ -44,6 +44,13 @@ class SimulatedNetwork {
   /// counted.
   void block(const SimulatedRuntime& sender, const SimulatedRuntime& receiver);
   void unblock(const SimulatedRuntime& sender, const SimulatedRuntime& receiver);
+  /// Like a firewall rule for the ports of `server`: it holds back the connections that `client` has dialed,
+  /// and not those in the other direction.
+  void block_dials(const SimulatedRuntime& client, const SimulatedRuntime& server) {
+    dial_blocks_.emplace(&client, &server);
+  }
+  /// The same, but the firewall resets those connections.
+  void refuse_dials(const SimulatedRuntime& client, const SimulatedRuntime& server);
   /// Blocks both directions.
   void partition(const SimulatedRuntime& first, const SimulatedRuntime& second);
   /// Blocks both directions between `host` and every other existing host.
@@ -98,8 +105,10 @@ class SimulatedNetwork {
   uint32_t next_port_ = 32768;
   /// By id; null once both sockets of the connection are closed.
   std::vector<std::unique_ptr<Socket>> sockets_;
-  /// These three are never iterated, because their order depends on addresses.
+  /// These are never iterated, because their order depends on addresses.
   std::multiset<HostPair> blocks_;
+  std::set<HostPair> dial_blocks_;
+  std::set<HostPair> dial_refusals_;
   std::map<const SimulatedRuntime*, SharedBandwidth> uplinks_;
   std::map<const SimulatedRuntime*, SharedBandwidth> downlinks_;
   std::set<SocketId> blocked_receivers_;

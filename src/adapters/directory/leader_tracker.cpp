@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "adapters/directory/orphans.h"
+#include "protocol/peer/reachability_messages.h"
 
 namespace tracksplit {
 
@@ -11,7 +12,8 @@ LeaderTracker::LeaderTracker(Runtime& runtime, const Directory& directory, LinkP
       directory_(directory),
       links_(links),
       handlers_(std::move(handlers)),
-      unused_link_timer_(runtime, 1s, [this] { close_unused_links(); }) {}
+      unused_link_timer_(runtime, 1s, [this] { close_unused_links(); }),
+      report_timer_(runtime, unreachable_report_interval, [this] { report_unreachable_members(); }) {}
 
 void LeaderTracker::track_channel(ChannelId channel) {
   Channel& state = channels_[channel];
@@ -181,11 +183,34 @@ void LeaderTracker::dial_member(NodeId node, Member& member) {
 void LeaderTracker::close_unused_links() {
   std::erase_if(members_, [this](const auto& item) {
     const Member& member = item.second;
-    if (!member.channels.empty() || runtime_.now() - member.unused_since < links_.get_timing().close_timeout)
+    // A link that does not work stays, so that the reports last as long as the partition.
+    if (!member.channels.empty() || member.outage.is_active() ||
+        runtime_.now() - member.unused_since < links_.get_timing().close_timeout)
       return false;
     if (member.link != nullptr) links_.close_link(member.link->get_id());
     return true;
   });
+}
+
+void LeaderTracker::report_unreachable_members() {
+  const Instant now = runtime_.get_observed_time();
+  for (auto& [node, member] : members_) {
+    if (member.link == nullptr) continue;
+    member.outage.observe_link(*member.link, directory_, now);
+    if (!member.outage.has_lasted(links_.get_timing().silence_timeout, now)) continue;
+    size_t sent_count = 0;
+    const auto send_report = [&, report = ReportUnreachable{node, directory_.get_self_id()}](NodeId relay) {
+      Link* link = members_.at(relay).link;
+      if (sent_count >= replication_factor || link == nullptr || !link->is_responsive()) return;
+      link->send(report);
+      ++sent_count;
+    };
+    // The other members of one of its channels already have links to it.
+    if (!member.channels.empty())
+      std::ranges::for_each(channels_.at(*member.channels.begin()).members, send_report);
+    if (sent_count != 0) continue;
+    for (const auto& item : members_) send_report(item.first);
+  }
 }
 
 void LeaderTracker::handle_notice(const LeaderNotice& notice) {

@@ -5,6 +5,7 @@
 
 #include "adapters/directory/channel_outage.h"
 #include "adapters/directory/directory.h"
+#include "adapters/directory/link_outage.h"
 #include "adapters/links/link_pool.h"
 #include "protocol/peer/stream_messages.h"
 
@@ -76,6 +77,7 @@ class LeaderTracker {
     bool has_been_connected = false;
     /// In observed time. The node may have restarted just before.
     std::optional<Instant> reconnect_time;
+    LinkOutage outage;
   };
 
   Channel* find_channel(ChannelId id);
@@ -85,6 +87,8 @@ class LeaderTracker {
   void remove_member(ChannelId id, NodeId node);
   void dial_member(NodeId node, Member& member);
   void close_unused_links();
+  /// Tells each running member that this node cannot reach so, through other members.
+  void report_unreachable_members();
   void handle_notice(const LeaderNotice& notice);
   /// Returns ChannelEntry::last_copy if that is set, unless it is provisional and `announced_leader` may
   /// lead.
@@ -102,6 +106,7 @@ class LeaderTracker {
   std::map<ChannelId, Channel> channels_;
   std::map<NodeId, Member> members_;
   PeriodicTimer unused_link_timer_;
+  PeriodicTimer report_timer_;
 };
 
 }  // namespace tracksplit

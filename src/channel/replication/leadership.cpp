@@ -86,7 +86,9 @@ LogIndex Leadership::compute_commit_index(LogIndex own_synced_index) const {
 bool Leadership::handle_tick() {
   const Instant now = environment_.now;
   const auto is_reachable = [&](NodeId node) {
-    return node == environment_.self || environment_.is_up(node);
+    if (node == environment_.self) return true;
+    const PeerState peer = environment_.get_peer_state(node);
+    return peer.is_up && peer.can_reply;
   };
   const Membership& membership = log_.get_membership();
   if (environment_.is_quorum(membership, is_reachable) &&
@@ -131,11 +133,12 @@ NodeId Leadership::choose_successor() const {
   const auto has_quorum_without_self = [&] {
     return environment_.is_quorum(membership, [&](NodeId node) { return replicator_.is_caught_up(node); });
   };
-  // A leader whose store stays congested admits nothing, and one that is cut off delivers nothing.
+  // A leader whose store stays congested admits nothing. One that is cut off delivers nothing, but its vote
+  // and its disk serve a successor.
   const bool is_blocking_channel =
-      (environment_.is_cut_off ||
-       environment_.now - last_uncongested_time_ > environment_.timing.get_slow_retry_delay()) &&
-      has_quorum_without_self();
+      environment_.is_cut_off ||
+      (environment_.now - last_uncongested_time_ > environment_.timing.get_slow_retry_delay() &&
+       has_quorum_without_self());
   const bool must_leave =
       environment_.is_draining || is_blocking_channel || !contains_node(membership.voters, environment_.self);
   if (must_leave || (is_placement_current && !contains_node(placement_.replicas, environment_.self))) {

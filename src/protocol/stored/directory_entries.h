@@ -287,6 +287,10 @@ struct NodeLoad {
   float late_echo_share = 0;
   /// The node's cutoff suspends channels, so it takes no new one.
   bool has_cutoff = false;
+  /// Mergers only: the running mergers that it has dialed in vain.
+  std::vector<NodeId> unreachable_mergers;
+  /// Mergers only: it lacks links to most of its ingests, its edges or a pool of processors.
+  bool is_cut_off = false;
 };
 
 }  // namespace tracksplit

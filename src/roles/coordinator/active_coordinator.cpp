@@ -11,6 +11,7 @@
 #include "roles/coordinator/channels/timeline_handover.h"
 #include "roles/coordinator/metadata/stored_directory.h"
 #include "roles/coordinator/nodes/node_health.h"
+#include "roles/coordinator/placement/connectivity.h"
 #include "roles/coordinator/placement/evacuation.h"
 
 namespace tracksplit {
@@ -242,6 +243,7 @@ void ActiveCoordinator::update_suspicions() {
     if (state_.get_view().find_node(node) != nullptr)
       state_.get_status(node).is_suspected = link != nullptr && link->is_suspected();
   }
+  update_connectivity(state_);
 }
 
 void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportChannel& message) {

@@ -59,6 +59,13 @@ struct NodeStatus {
   LoadSignal signal;
   /// Mergers: empty until one has reported on its current connection.
   std::optional<StorageActivity> storage;
+  /// Mergers: the running mergers to which it has no working link in some direction; see connectivity.h.
+  std::set<NodeId> unreachable_mergers;
+  /// This merger, rather than its peers, is the likely cause of that.
+  bool is_partitioned = false;
+  /// When it was last disconnected or suspected, and when a start on it last timed out.
+  Instant unresponsive_time;
+  Instant failed_start_time = Instant::min();
   MergerUsage usage;
   StutterHistory stutter;
 };

@@ -6,6 +6,7 @@
 
 #include "adapters/status/status_document.h"
 #include "channel/replication/quorum.h"
+#include "protocol/peer/reachability_messages.h"
 #include "roles/merger/channel_status.h"
 #include "roles/merger/drain_policy.h"
 #include "roles/merger/lag_announcer.h"
@@ -139,8 +140,10 @@ class Merger::Impl {
     lag_announcer_.handle_tick(store_.lacks_bandwidth());
     video_pool_.handle_tick();
     audio_pool_.handle_tick();
-    peers_.close_unused_links();
-    replica_context_.environment.is_cut_off = reachability_.check_cut_off(directory_);
+    peers_.check_links();
+    const Reachability::Verdict verdict = reachability_.check_links();
+    replica_context_.environment.is_cut_off = verdict.is_cut_off;
+    replica_context_.environment.may_be_cut_off = verdict.may_be_cut_off;
     // A hedge should start at once, not at its channel's next regular tick.
     channels_.tick_channels(video_pool_.has_suspected_processor() || audio_pool_.has_suspected_processor());
     if (on_drained_ && drain_policy_->may_leave(describe_drain(channels_, directory_), runtime_.now())) {
@@ -243,6 +246,7 @@ class Merger::Impl {
   void handle_link_down(Link& link, LinkLoss loss) {
     reachability_.handle_link_down(link, loss);
     batch_.handle_messages();
+    if (link.get_peer_role() == Role::merger && !link.is_dialed()) peers_.remove_accepted_link(link);
     ProcessorPool* pool = find_pool(link);
     if (pool != nullptr) pool->handle_link_down(link.get_peer(), loss);
     if (loss == LinkLoss::closed) {
@@ -265,8 +269,10 @@ class Merger::Impl {
   void handle_frame(Link& link, const Frame& frame) {
     if (batch_.add_frame(link, frame)) return;
     batch_.handle_messages();
-    bool is_known = dispatch_frame<MergerLag>(
-        frame, [&](const MergerLag& lag) { links_.set_peer_lagging(link, lag.is_overrunning); });
+    bool is_known =
+        dispatch_frame<MergerLag>(
+            frame, [&](const MergerLag& lag) { links_.set_peer_lagging(link, lag.is_overrunning); }) ||
+        dispatch_frame<ReportUnreachable>(frame, [&](const auto& report) { handle_report(link, report); });
     if (is_known) return;
     if (link.get_peer_role() == Role::merger) {
       is_known = dispatch_frame<VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer,
@@ -283,6 +289,16 @@ class Merger::Impl {
           frame, [&](auto message) { handle_stream(link, std::move(message)); });
     }
     if (!is_known && !directory_.serve_cached_view(link, frame)) link.handle_unknown_frame(frame);
+  }
+
+  void handle_report(const Link& link, const ReportUnreachable& report) {
+    if (link.get_peer_role() != Role::merger) {
+      const NodeEntry* target = directory_.find_node(report.merger);
+      if (target != nullptr && target->role == Role::merger && target->id != directory_.get_self_id())
+        peers_.send(report.merger, ReportUnreachable{report.merger, link.get_peer()});
+    } else if (report.merger == directory_.get_self_id()) {
+      reachability_.handle_report(report.reporter);
+    }
   }
 
   template <class Message>
@@ -387,7 +403,9 @@ class Merger::Impl {
             .is_starved = runtime_.is_starved(),
             .disk = disk,
             .late_echo_share = links_.compute_late_echo_share(),
-            .has_cutoff = lag_announcer_.has_cutoff()};
+            .has_cutoff = lag_announcer_.has_cutoff(),
+            .unreachable_mergers = peers_.list_unreachable_peers(),
+            .is_cut_off = replica_context_.environment.is_cut_off};
   }
 
   Runtime& runtime_;
@@ -411,7 +429,7 @@ class Merger::Impl {
 
   std::function<void()> on_drained_;
   std::optional<DrainPolicy> drain_policy_;
-  Reachability reachability_;
+  Reachability reachability_{runtime_, links_, directory_};
   PeriodicTimer tick_timer_;
 };
 

@@ -2,31 +2,65 @@
 
 namespace tracksplit {
 
-Link* PeerTable::get_link(NodeId node) {
+PeerTable::Peer* PeerTable::get_peer(NodeId node) {
   auto found = peers_.find(node);
   if (found == peers_.end()) {
     const NodeEntry* entry = directory_.find_node(node);
     if (entry == nullptr || entry->state == NodeState::lost) return nullptr;
-    found = peers_.emplace(node, Peer{.link = &links_.dial_peer(node, entry->peer_address)}).first;
+    found = peers_
+                .emplace(node, Peer{.link = &links_.dial_peer(node, entry->peer_address),
+                                    .has_accepted_link = accepted_links_.contains(node)})
+                .first;
     links_.enable_urgent_messages(*found->second.link);
   }
   found->second.last_use_time = runtime_.get_observed_time();
-  return found->second.link;
+  return &found->second;
+}
+
+Link* PeerTable::get_link(NodeId node) {
+  const Peer* peer = get_peer(node);
+  return peer == nullptr ? nullptr : peer->link;
 }
 
 PeerState PeerTable::get_state(NodeId node) {
-  const Link* link = get_link(node);
-  if (link == nullptr || !link->is_up()) return {.is_lost = directory_.is_node_lost(node)};
-  PeerState state{
-      .is_up = true, .is_suspected = !link->is_up_both_ways(), .queued_size = link->get_queued_size()};
+  const Peer* peer = get_peer(node);
+  if (peer == nullptr || !peer->link->is_up()) return {.is_lost = directory_.is_node_lost(node)};
+  const Link& link = *peer->link;
+  PeerState state{.is_up = true,
+                  .is_suspected = !link.is_up_both_ways() || !peer->has_accepted_link,
+                  .can_reply = peer->has_accepted_link,
+                  .queued_size = link.get_queued_size()};
   // The dialed link carries only the peer's heartbeats, so a short stall makes it suspected. The peer counts
   // as suspected only if the link that it dialed is too.
-  if (link->is_suspected()) {
-    const auto found = accepted_links_.find(node);
-    const Link* accepted = found == accepted_links_.end() ? nullptr : links_.find(found->second);
-    state.is_suspected |= accepted == nullptr || accepted->is_suspected();
+  if (link.is_suspected() && !state.is_suspected) {
+    const Link* accepted = links_.find(*accepted_links_.at(node).rbegin());
+    state.is_suspected = accepted == nullptr || accepted->is_suspected();
   }
   return state;
+}
+
+void PeerTable::add_accepted_link(const Link& link) {
+  accepted_links_[link.get_peer()].insert(link.get_id());
+  if (const auto peer = peers_.find(link.get_peer()); peer != peers_.end())
+    peer->second.has_accepted_link = true;
+}
+
+void PeerTable::remove_accepted_link(const Link& link) {
+  std::set<LinkId>& ids = accepted_links_[link.get_peer()];
+  ids.erase(link.get_id());
+  if (!ids.empty()) return;
+  accepted_links_.erase(link.get_peer());
+  if (const auto peer = peers_.find(link.get_peer()); peer != peers_.end())
+    peer->second.has_accepted_link = false;
+}
+
+std::vector<NodeId> PeerTable::list_unreachable_peers() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.outage.has_lasted(links_.get_timing().silence_timeout, runtime_.get_observed_time()))
+      nodes.push_back(node);
+  }
+  return nodes;
 }
 
 void PeerTable::send_replica_message(NodeId node, const ReplicaMessage& message) {
@@ -48,12 +82,14 @@ void PeerTable::update_address(NodeId node) {
   if (entry != nullptr && peers_.contains(node)) links_.dial_peer(node, entry->peer_address);
 }
 
-void PeerTable::close_unused_links() {
-  std::erase_if(accepted_links_, [&](const auto& item) { return links_.find(item.second) == nullptr; });
+void PeerTable::check_links() {
+  const Instant now = runtime_.get_observed_time();
+  for (auto& [node, peer] : peers_) peer.outage.observe_link(*peer.link, directory_, now);
   std::erase_if(peers_, [&](const auto& item) {
-    if (runtime_.get_observed_time() - item.second.last_use_time < 2 * links_.get_timing().close_timeout)
+    const Peer& peer = item.second;
+    if (peer.outage.is_active() || now - peer.last_use_time < 2 * links_.get_timing().close_timeout)
       return false;
-    links_.close_link(item.second.link->get_id());
+    links_.close_link(peer.link->get_id());
     return true;
   });
 }

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <map>
+#include <set>
 
-#include "adapters/directory/directory.h"
-#include "adapters/links/link_pool.h"
+#include "adapters/directory/link_outage.h"
 #include "channel/replication/replica_environment.h"
 
 namespace tracksplit {
@@ -18,7 +18,11 @@ class PeerTable {
   Link* get_link(NodeId node);
   PeerState get_state(NodeId node);
   /// The peer sends its own messages on `link`.
-  void add_accepted_link(const Link& link) { accepted_links_[link.get_peer()] = link.get_id(); }
+  void add_accepted_link(const Link& link);
+  /// `link` is silent or closed.
+  void remove_accepted_link(const Link& link);
+  /// Returns the running mergers that this one has tried to reach for a while, and cannot.
+  std::vector<NodeId> list_unreachable_peers() const;
 
   /// Dropped unless the link is up; every replication message is repeated or superseded.
   template <class Message>
@@ -29,19 +33,25 @@ class PeerTable {
   void send_replica_message(NodeId node, const ReplicaMessage& message);
 
   void update_address(NodeId node);
-  void close_unused_links();
+  /// Call it periodically. It closes the unused links, unless they still have to show the end of a partition.
+  void check_links();
 
  private:
   struct Peer {
     Link* link = nullptr;
     Instant last_use_time;
+    bool has_accepted_link = false;
+    LinkOutage outage;
   };
+
+  Peer* get_peer(NodeId node);
 
   Runtime& runtime_;
   LinkPool& links_;
   const Directory& directory_;
   std::map<NodeId, Peer> peers_;
-  std::map<NodeId, LinkId> accepted_links_;
+  /// Those that are up. After a reconnect, a peer can briefly have two.
+  std::map<NodeId, std::set<LinkId>> accepted_links_;
 };
 
 }  // namespace tracksplit

@@ -2,58 +2,50 @@
 
 #include <map>
 
-#include "adapters/directory/directory.h"
-#include "adapters/links/link_pool.h"
+#include "adapters/directory/link_outage.h"
 
 namespace tracksplit {
 
-/// Detects a partial partition: a merger that still has its quorums, so that no follower replaces it, but has
-/// lost its ingests, its edges or a pool of processors.
+/// Detects a partial partition: a merger that still has its quorums, so that no follower replaces it, but
+/// lacks links to most of its ingests, its edges or a pool of processors.
 class Reachability {
  public:
-  void handle_link_up(const Link& link) {
-    const Role role = link.get_peer_role();
-    if (role != Role::merger && role != Role::coordinator) peers_[link.get_peer()] = {role};
-  }
+  struct Verdict {
+    bool is_cut_off = false;
+    /// Also counts processors that may have failed, which every merger would be about to notice.
+    bool may_be_cut_off = false;
+  };
 
-  void handle_link_down(const Link& link, LinkLoss loss) {
-    const auto peer = peers_.find(link.get_peer());
-    if (peer == peers_.end()) return;
-    if (loss == LinkLoss::silent) {
-      has_silent_peer_ = peer->second.is_silent = true;
-    } else if (!peer->second.is_silent) {
-      peers_.erase(peer);
-    }
-  }
+  Reachability(const Runtime& runtime, LinkPool& links, const Directory& directory)
+      : runtime_(runtime), links_(links), directory_(directory) {}
 
-  /// True if most peers of one role are silent although the directory lists them as up.
-  bool check_cut_off(const Directory& directory) {
-    if (!std::exchange(has_silent_peer_, false)) return false;
-    std::erase_if(peers_, [&](const auto& item) {
-      if (!item.second.is_silent) return false;
-      const NodeEntry* node = directory.find_node(item.first);
-      return node == nullptr || node->state != NodeState::up;
-    });
-    std::map<Role, std::pair<int, int>> counts;
-    for (const auto& [id, peer] : peers_) {
-      auto& [silent_count, up_count] = counts[peer.role];
-      ++(peer.is_silent ? silent_count : up_count);
-      has_silent_peer_ = has_silent_peer_ || peer.is_silent;
-    }
-    return std::ranges::any_of(counts, [](const auto& item) {
-      const auto [silent_count, up_count] = item.second;
-      return silent_count > up_count;
-    });
-  }
+  void handle_link_up(const Link& link);
+  void handle_link_down(const Link& link, LinkLoss loss);
+  /// An ingest or an edge has said that it cannot reach this merger, perhaps without ever having done so.
+  void handle_report(NodeId reporter);
+  /// Judges the nodes that the directory lists as up. Call it periodically.
+  Verdict check_links();
 
  private:
   struct Peer {
     Role role = Role::edge;
+    LinkId link = LinkId::none;
     bool is_silent = false;
+    Instant report_end_time;
+    /// Processors only.
+    LinkOutage outage;
   };
 
+  void add_dialed_processors();
+  Verdict judge_peers();
+
+  const Runtime& runtime_;
+  LinkPool& links_;
+  const Directory& directory_;
   std::map<NodeId, Peer> peers_;
-  bool has_silent_peer_ = false;
+  Verdict verdict_;
+  Instant next_check_time_;
+  Instant next_discovery_time_;
 };
 
 }  // namespace tracksplit

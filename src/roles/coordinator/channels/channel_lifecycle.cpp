@@ -12,6 +12,7 @@
 #include "roles/coordinator/channels/parameter_changes.h"
 #include "roles/coordinator/channels/quorum_loss.h"
 #include "roles/coordinator/channels/timeline_handover.h"
+#include "roles/coordinator/placement/connectivity.h"
 #include "roles/coordinator/placement/placement.h"
 
 namespace tracksplit {
@@ -127,7 +128,7 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
 void ChannelLifecycle::cancel_successor(const ChannelEntry& channel) {
   const auto start = starts_.find(channel.name);
   if (start == starts_.end() || start->second.lost_incarnation != channel.id) return;
-  if (is_leader_overloaded(state_, channel)) return;
+  if (is_leader_overloaded(state_, channel) || is_log_partitioned(state_, channel)) return;
   // A leader also reports for a second after it has lost its followers, and while they commit too slowly.
   const auto is_failing = [this](NodeId merger) {
     if (state_.get_node_state(merger) == NodeState::lost) return true;
@@ -220,7 +221,12 @@ void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
     if (channel.state == ChannelState::starting) {
       if (is_link_state_known && std::ranges::any_of(channel.replicas, is_disconnected)) {
         failed_starts.emplace_back(id, "one of its mergers is unreachable");
+      } else if (age >= start_timeout / 4 && has_broken_link(state_, channel.replicas)) {
+        failed_starts.emplace_back(id, "two of its mergers cannot reach each other");
       } else if (age >= start_timeout) {
+        for (const NodeId merger : channel.replicas) {
+          if (!is_lost(merger)) state_.get_status(merger).failed_start_time = state_.now();
+        }
         failed_starts.emplace_back(id, "its leader reported no start in time");
       }
     } else if (channel.state == ChannelState::ended) {

@@ -2,6 +2,7 @@
 
 #include "base/core/timing.h"
 #include "roles/coordinator/admission/admission.h"
+#include "roles/coordinator/placement/connectivity.h"
 
 namespace tracksplit {
 namespace {
@@ -63,6 +64,17 @@ bool is_leader_overloaded(const ClusterState& state, const ChannelEntry& channel
          state.get_status(leader).signal.get_cpu().get_level() == LoadLevel::severe;
 }
 
+bool is_log_partitioned(const ClusterState& state, const ChannelEntry& channel) {
+  if (is_quorum_partitioned(state, channel.replicas)) return true;
+  if (channel.retiring.empty() ||
+      state.get_status(channel.id).settled_placement_version == channel.placement_version)
+    return false;
+  // The last replica may not vote yet.
+  std::vector<NodeId> voters = channel.retiring;
+  voters.insert(voters.end(), channel.replicas.begin(), channel.replicas.end() - 1);
+  return is_quorum_partitioned(state, voters);
+}
+
 std::optional<Error> check_quorum_loss(const ClusterState& state, const LostIncarnation& lost,
                                        bool is_link_state_known) {
   const auto may_be_running = [&](NodeId merger) {
@@ -82,6 +94,7 @@ std::optional<Error> check_quorum_loss(const ClusterState& state, const LostInca
   size_t delaying_count = 0;
   bool has_slow_member = false;
   if (!is_live) return make_unavailable_error("the channel is not live");
+  if (is_log_partitioned(state, *channel)) return std::nullopt;
   // A retiring merger votes until the log commits its replacement.
   for (const auto* mergers : {&channel->replicas, &channel->retiring}) {
     for (const NodeId merger : *mergers) {

@@ -11,6 +11,9 @@ inline constexpr Duration slow_sync_delay = 200ms;
 /// without it, and its handover can take longer than a successor.
 bool is_leader_overloaded(const ClusterState& state, const ChannelEntry& channel);
 
+/// Whether the running voters of `channel` would be a quorum, but cannot reach each other.
+bool is_log_partitioned(const ClusterState& state, const ChannelEntry& channel);
+
 /// Returns a refusal unless the coordinator's own view confirms what an ingest reports. `is_link_state_known`
 /// is false while most mergers are still reconnecting to this coordinator.
 std::optional<Error> check_quorum_loss(const ClusterState& state, const LostIncarnation& lost,

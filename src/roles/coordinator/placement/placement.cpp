@@ -4,7 +4,9 @@
 
 #include <set>
 
+#include "base/core/timing.h"
 #include "roles/coordinator/admission/admission.h"
+#include "roles/coordinator/placement/connectivity.h"
 
 namespace tracksplit {
 namespace {
@@ -29,6 +31,11 @@ constexpr int64_t max_zone_incoming_count = 32;
 /// One report is too little to move work away from a merger, but enough to prefer another.
 bool is_likely_overloaded(const NodeStatus& status) {
   return status.was_evacuated || status.signal.get_level() == LoadLevel::severe;
+}
+
+/// The cause is unknown, so the retry tries other mergers.
+bool has_failed_start(const ClusterState& state, NodeId merger) {
+  return state.now() < state.get_status(merger).failed_start_time + control_timing.close_timeout;
 }
 
 struct Candidate {
@@ -61,19 +68,21 @@ int compute_peer_set_cost(const ClusterState& state, const Candidate& candidate,
   return cost;
 }
 
-/// Chooses the candidate that joins `members`: by machine, recent evacuation and zone, then pacing, then
-/// balance within a slack, then locality.
+/// Chooses the candidate that joins `members`: by links, machine, recent evacuation and zone, then pacing,
+/// then balance within a slack, then locality.
 const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>& candidates,
                                const std::vector<NodeId>& members, int64_t weight) {
   // A commit takes the faster follower, so one member may stutter.
   const bool has_avoided_member = count_avoided_members(state, members) != 0;
   keep_minimal(candidates, [&](const Candidate& candidate) {
-    return std::tuple(shares_machine(state, members, NodeId::none, *candidate.node),
-                      is_likely_overloaded(state.get_status(candidate.node->id)),
-                      has_avoided_member && candidate.node->is_avoided,
-                      candidate.incoming_count / max_zone_incoming_count,
-                      count_members_in_zone(state, members, NodeId::none, candidate.node->zone),
-                      candidate.incoming_count / incoming_batch_size, candidate.delays_start);
+    const NodeId id = candidate.node->id;
+    const NodeStatus& status = state.get_status(id);
+    return std::tuple(
+        has_broken_link(state, id, members), status.is_partitioned,
+        shares_machine(state, members, NodeId::none, *candidate.node), is_likely_overloaded(status),
+        has_avoided_member && candidate.node->is_avoided, candidate.incoming_count / max_zone_incoming_count,
+        count_members_in_zone(state, members, NodeId::none, candidate.node->zone), status.load.is_cut_off,
+        has_failed_start(state, id), candidate.incoming_count / incoming_batch_size, candidate.delays_start);
   });
   int64_t min_weight = std::numeric_limits<int64_t>::max();
   for (const Candidate& candidate : candidates)
@@ -94,8 +103,10 @@ NodeId choose_leader(const ClusterState& state, const std::vector<Candidate>& ca
     int64_t leader_weight = candidate.usage->leader_weight;
     if (ingest_entry != nullptr && candidate.node->zone == ingest_entry->zone)
       leader_weight -= weight / 2 + leader_weight * zone_slack_percent / 100;
-    return std::tuple(is_likely_overloaded(state.get_status(candidate.node->id)), candidate.node->is_avoided,
-                      candidate.delays_start, leader_weight, candidate.usage->demand.weight);
+    const NodeId id = candidate.node->id;
+    return std::tuple(is_poorly_connected(state, id), is_likely_overloaded(state.get_status(id)),
+                      candidate.node->is_avoided, has_failed_start(state, id), candidate.delays_start,
+                      leader_weight, candidate.usage->demand.weight);
   };
   return std::ranges::min(candidates, {}, get_rank).node->id;
 }
@@ -198,16 +209,23 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
                                            : make_capacity_refusal(exhausted_resource, detail);
     }
     std::vector<Candidate> candidates = eligible;
-    replicas.push_back(choose_member(state, candidates, replicas, demand.weight).node->id);
+    const NodeId member = choose_member(state, candidates, replicas, demand.weight).node->id;
+    // A new log needs the answers of all its members.
+    if (replicas.size() >= replica_count && has_broken_link(state, member, replicas)) break;
+    replicas.push_back(member);
   }
   return replicas;
 }
 
 NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel, NodeId leaving,
                           const IncomingCounts& incoming_counts) {
+  std::vector<NodeId> members = channel.replicas;
+  std::erase(members, leaving);
+  const NodeId leader = state.get_status(channel.id).leader;
   // A retiring merger still has the data, so restoring it copies nothing.
   for (const NodeId merger : channel.retiring) {
     if (state.is_eligible(merger) && !state.get_status(merger).was_evacuated &&
+        !state.get_status(merger).is_partitioned && !has_broken_link(state, merger, members) &&
         !is_machine_taken(state, channel.replicas, leaving, *state.get_view().find_node(merger)))
       return merger;
   }
@@ -216,7 +234,8 @@ NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel
   std::vector<Candidate> fully_reserved;
   for (const auto& [id, node] : state.get_view().get_nodes()) {
     if (node.role != Role::merger || !state.is_available(id) || state.get_status(id).is_suspected ||
-        contains_node(channel.replicas, id) || is_machine_taken(state, channel.replicas, leaving, node))
+        has_broken_link(state, id, {&leader, 1}) || contains_node(channel.replicas, id) ||
+        is_machine_taken(state, channel.replicas, leaving, node))
       continue;
     const char* resource = find_exhausted_resource(state, node, demand);
     if (resource != nullptr && !can_shorten_retention(state, node, resource)) continue;
@@ -228,8 +247,6 @@ NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel
   const bool can_wait = leaving != NodeId::none && state.get_status(leaving).is_connected;
   if (candidates.empty() && !can_wait) candidates = std::move(fully_reserved);
   if (candidates.empty()) return NodeId::none;
-  std::vector<NodeId> members = channel.replicas;
-  std::erase(members, leaving);
   const Candidate& chosen = choose_member(state, candidates, members, demand.weight);
   // The copies cost the target time too, and it may be nearly as loaded as the source.
   const bool is_load_move = leaving != NodeId::none && lacks_throughput(state.get_status(leaving).load);

@@ -5,6 +5,7 @@
 #include "adapters/directory/orphans.h"
 #include "base/core/timing.h"
 #include "roles/coordinator/admission/admission.h"
+#include "roles/coordinator/placement/connectivity.h"
 
 namespace tracksplit {
 namespace {
@@ -168,13 +169,18 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
            !(state_.is_available(merger) && state_.get_status(merger).signal.get_disk().was_recently_high() &&
              contains_node(status.backfilling_voters, merger));
   };
+  // A learner that the leader cannot reach would never catch up.
+  const bool is_target_unreachable = status.settled_placement_version != channel.placement_version &&
+                                     status.leader != channel.replicas.back() &&
+                                     has_broken_link(state_, channel.replicas.back(), {&status.leader, 1});
   // An inactive member is replaced before an evacuating one, which still votes.
   auto member = std::ranges::find_if(channel.replicas, is_inactive);
   if (member == channel.replicas.end()) {
     member = std::find_if(channel.replicas.begin() + 1, channel.replicas.end(), may_leave);
   }
-  if (member == channel.replicas.end()) return;
-  const NodeId leaving = has_failed(channel.replicas.back()) ? channel.replicas.back() : *member;
+  if (member == channel.replicas.end() && !is_target_unreachable) return;
+  const NodeId leaving =
+      is_target_unreachable || has_failed(channel.replicas.back()) ? channel.replicas.back() : *member;
 
   // Without a quorum no change can commit, and the members that return must find their placement unchanged.
   // A single remaining holder that has been examined without a loss of the majority is a sole voter.
@@ -188,8 +194,9 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
   if (has_one_holder && !has_sole_voter && !needs_copy) return;
   // A log with two voters may be adding two members, and its placement never settles while one has failed.
   const bool is_failed_target =
-      (leaving == channel.replicas.back() || channel.has_two_voters || has_sole_voter) &&
-      !is_running(leaving);
+      is_target_unreachable ||
+      ((leaving == channel.replicas.back() || channel.has_two_voters || has_sole_voter) &&
+       !is_running(leaving));
   if (is_changing_member(channel) && !is_failed_target && !needs_copy &&
       state_.now() - status.placement_time < settle_timeout)
     return;
@@ -237,10 +244,13 @@ void ReplicaMover::leave_avoided_mergers(const ChannelEntry& channel, MoveCounts
 }
 
 std::vector<NodeId> ReplicaMover::update_stable_mergers() {
-  std::erase_if(eligible_since_, [this](const auto& item) { return !state_.is_eligible(item.first); });
+  const auto is_fit = [this](NodeId merger) {
+    return state_.is_eligible(merger) && !is_poorly_connected(state_, merger);
+  };
+  std::erase_if(eligible_since_, [&](const auto& item) { return !is_fit(item.first); });
   std::vector<NodeId> mergers;
   for (const auto& [id, node] : state_.get_view().get_nodes()) {
-    if (node.role != Role::merger || !state_.is_eligible(id)) continue;
+    if (node.role != Role::merger || !is_fit(id)) continue;
     if (state_.now() - eligible_since_.try_emplace(id, state_.now()).first->second >= stability_delay)
       mergers.push_back(id);
   }
@@ -345,12 +355,15 @@ bool ReplicaMover::should_move(const ChannelEntry& channel, NodeId source, const
 NodeId ReplicaMover::find_least_leading_follower(const ChannelEntry& channel) const {
   const auto get_rank = [this](NodeId merger) {
     const NodeStatus& status = state_.get_status(merger);
-    return std::tuple(status.was_evacuated, state_.is_avoided(merger), status.usage.leader_weight);
+    return std::tuple(status.is_partitioned, status.was_evacuated, state_.is_avoided(merger),
+                      status.usage.leader_weight);
   };
   NodeId best = NodeId::none;
   for (const NodeId merger : std::span(channel.replicas).subspan(1)) {
     const bool is_catching_up = is_changing_member(channel) && merger == channel.replicas.back();
-    if (is_catching_up || !state_.is_eligible(merger) || state_.get_status(merger).load.is_starved) continue;
+    if (is_catching_up || !state_.is_eligible(merger)) continue;
+    const NodeLoad& load = state_.get_status(merger).load;
+    if (load.is_starved || load.is_cut_off) continue;
     if (best == NodeId::none || get_rank(merger) < get_rank(best)) best = merger;
   }
   return best;
