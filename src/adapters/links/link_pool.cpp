@@ -22,6 +22,8 @@ constexpr Duration echo_interval = default_timing.get_operation_timeout();
 constexpr Duration min_retransmission_timeout = default_timing.heartbeat_interval;
 constexpr size_t max_handshake_body_size = 4096;
 constexpr size_t max_unidentified_connection_count = 4096;
+/// Each peer opens one or two.
+constexpr size_t max_accepted_connection_count = 16'384;
 
 struct ManagedLink final : Link {
   using Link::connection_;
@@ -81,7 +83,8 @@ class LinkPool::Impl {
 
   std::string listen(const std::string& address) {
     listeners_.push_back(runtime_.listen(address, [this](std::unique_ptr<Connection> connection) {
-      if (unidentified_count_ >= max_unidentified_connection_count) return;
+      if (unidentified_count_ >= max_unidentified_connection_count) remove_oldest_unidentified_link();
+      if (links_.size() - dialed_links_.size() >= max_accepted_connection_count) return report_refusal();
       ++unidentified_count_;
       attach_connection(create_link(), std::move(connection));
     }));
@@ -162,6 +165,19 @@ class LinkPool::Impl {
   }
 
  private:
+  /// A peer finishes its handshake within a few round trips, so idle connections cannot keep it out.
+  void remove_oldest_unidentified_link() {
+    const auto oldest = std::ranges::find_if(
+        links_, [](const auto& item) { return !item.second->is_dialed_ && !item.second->is_identified; });
+    if (oldest != links_.end()) remove_link(oldest->first);
+  }
+
+  void report_refusal() {
+    if (runtime_.now() < next_refusal_report_time_) return;
+    next_refusal_report_time_ = runtime_.now() + 10s;
+    spdlog::warn("refusing peers: at max_accepted_connection_count={}", max_accepted_connection_count);
+  }
+
   ManagedLink& create_link() {
     const LinkId id{++link_count_};
     ManagedLink& link = *(links_[id] = std::make_unique<ManagedLink>());
@@ -517,6 +533,7 @@ class LinkPool::Impl {
   std::unique_ptr<Timer> check_timer_;
   Instant next_check_time_;
   Instant next_fence_check_time_;
+  Instant next_refusal_report_time_;
   Instant last_check_observed_time_;
 };
 

@@ -225,6 +225,30 @@ TEST_F(LinkPoolTest, ClosesAConnectionThatNeverIdentifiesItself) {
   EXPECT_THAT(acceptor->take_events(), IsEmpty());
 }
 
+TEST_F(LinkPoolTest, IdleConnectionsDoNotKeepAPeerOut) {
+  std::vector<std::unique_ptr<Connection>> connections(5000);
+  size_t closed_count = 0;
+  for (std::unique_ptr<Connection>& connection : connections) {
+    connection = dialer_host.connect("acceptor:1");
+    connection->set_handlers({.on_close = [&](const std::string&) { ++closed_count; }});
+  }
+  simulation.run_for(100ms);
+  EXPECT_EQ(closed_count, 5000 - 4096);
+  establish_link();
+}
+
+TEST_F(LinkPoolTest, AcceptsALimitedNumberOfConnections) {
+  std::vector<std::unique_ptr<Connection>> connections;
+  size_t accepted_count = 0;
+  while (connections.size() < 17'000) {
+    Connection& connection = *connections.emplace_back(dialer_host.connect("acceptor:1"));
+    connection.set_handlers({.on_frame = [&](const Frame&) { ++accepted_count; }});
+    connection.send(Hello{.node = NodeId{1}, .version = peer_protocol_version, .is_urgent = true});
+    if (connections.size() % 1000 == 0) simulation.run_for(20ms);
+  }
+  EXPECT_EQ(accepted_count, 16'384);
+}
+
 TEST_F(LinkPoolTest, StatusQueryReturnsTheReplyOrTimesOut) {
   std::vector<std::string> results;
   const auto record_result = [&](const StatusResult& result) {
