@@ -14,6 +14,8 @@ constexpr Duration max_packet_lead = max_skew + 20ms;
 /// A packet's position depends on earlier packets only within such a period, which bounds the packager's
 /// memory.
 constexpr Duration hysteresis_period = 2s;
+/// The first segment is about this long, so the wait for a first packet hardly delays the first playlist.
+constexpr Duration max_preview_duration = 2s;
 
 /// The positions that frames of one format can take, in steps from time zero. A step is one frame, or below
 /// 22.05 kHz a half or a quarter of one.
@@ -42,6 +44,19 @@ class AudioGrid {
 class AudioPackager final : public Packager {
  public:
   explicit AudioPackager(const CmafMuxer& muxer) : muxer_(muxer) {}
+
+  std::unique_ptr<Packager> clone() const override { return std::make_unique<AudioPackager>(*this); }
+
+  /// The silence before late audio has its format, because a change loses the rest of the segment.
+  bool preview_bundle(const Bundle& bundle) override {
+    const std::optional<MediaSpan> span = get_media_span(bundle);
+    if (!span) return true;
+    if (!preview_end_) preview_end_ = span->start + max_preview_duration;
+    if (span->start >= preview_end_) return true;
+    const std::optional<Packet> packet = find_first_packet({&bundle, 1});
+    if (packet) initial_format_ = packet->format;
+    return packet.has_value();
+  }
 
   PackagedPart package_part(const PartInput& input) override {
     PackagedPart part;
@@ -88,18 +103,18 @@ class AudioPackager final : public Packager {
   /// A segment has one format. Packets of another become silence until the next segment.
   void start_segment(const PartInput& input, PackagedPart& part) {
     if (last_packet_ && input.span.start - last_packet_->time >= max_memory) last_packet_.reset();
-    std::optional<Packet> packet = find_first_packet(input);
+    std::optional<Packet> packet = find_first_packet(input.bundles);
     const bool continues_audio = last_packet_ && (!packet || packet->format == last_packet_->format);
     if (continues_audio) packet = last_packet_;
-    format_ = packet ? packet->format : AacFormat{};
+    format_ = packet ? packet->format : input.span.start < preview_end_ ? initial_format_ : AacFormat{};
     grid_ = AudioGrid(format_);
     phase_ = packet ? packet->position % grid_.get_steps_per_frame() : 0;
     part.is_reproducible = !continues_audio || grid_.get_steps_per_frame() == 1 ||
                            packet->time - packet->time % hysteresis_period > *first_time_ + max_skew;
   }
 
-  std::optional<Packet> find_first_packet(const PartInput& input) const {
-    for (const Bundle& bundle : input.bundles) {
+  std::optional<Packet> find_first_packet(std::span<const Bundle> bundles) const {
+    for (const Bundle& bundle : bundles) {
       for (const OutputUnit& packet : bundle.audio.packets) {
         if (const auto header = parse_adts_header(packet.unit.payload))
           return locate_packet(header->format, to_media_time(packet.unit.timestamp));
@@ -145,6 +160,8 @@ class AudioPackager final : public Packager {
   }
 
   const CmafMuxer& muxer_;
+  std::optional<Duration> preview_end_;
+  AacFormat initial_format_;
   AacFormat format_;
   AudioGrid grid_;
   /// The position of frames within their slots.

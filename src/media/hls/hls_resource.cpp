@@ -127,11 +127,11 @@ std::optional<HttpResponse> get_media_file(const NamedRendition& named, const Hl
 }
 
 std::optional<HttpResponse> read_resource(const HlsStream& stream, const HlsResource& resource) {
-  // A stop ends the playlists at once. Public ones stay for one reload, so that players and recorders see
-  // that.
+  // A stop removes all media at once. Public media playlists stay for one reload, so that players and
+  // recorders see their end.
   if (const std::optional<Duration> time = stream.get_time_since_stop(); time || resource.is_stopped) {
     if (!time || *time >= Rendition::target_duration || resource.is_protected ||
-        resource.type == Type::multivariant_playlist)
+        resource.type != Type::media_playlist)
       return make_text_response(410, stopped_channel_message);
   }
   if (stream.get_error()) return convert_error(*stream.get_error());
@@ -141,9 +141,8 @@ std::optional<HttpResponse> read_resource(const HlsStream& stream, const HlsReso
   if (resource.incarnation != stream.get_incarnation() ||
       (!resource.cluster_tag.empty() && resource.cluster_tag != stream.get_cluster_tag()))
     return make_text_response(404, "not the current incarnation");
-  const auto named =
-      std::ranges::find(stream.get_renditions(), resource.rendition_name, &NamedRendition::name);
-  if (named == stream.get_renditions().end()) return make_text_response(404, "no such rendition");
+  const NamedRendition* named = stream.find_rendition(resource.rendition_name);
+  if (named == nullptr) return make_text_response(404, "no such rendition");
   if (!stream.is_ready(*named)) return std::nullopt;
   if (named->rendition.get_segments().empty()) return make_text_response(404, "the stream has ended");
   return resource.type == Type::media_playlist ? get_media_playlist(stream, *named, resource)

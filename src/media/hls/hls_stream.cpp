@@ -7,10 +7,14 @@
 namespace tracksplit {
 namespace {
 
-constexpr size_t max_early_bundle_count = 150;
+constexpr std::array<std::string_view, max_rendition_count> video_names{"video", "video-1", "video-2"};
+/// The listed segments, the open one, and one that a delayed playlist of another edge may still list.
+constexpr size_t required_segment_count = Rendition::listed_segment_count + 2;
 /// The listed segments and the open one, the packagers' warm-up, and the window in which it ends.
 constexpr Duration backfill_duration =
     (Rendition::listed_segment_count + 3) * Rendition::window_duration + Packager::max_memory;
+/// Also covers a held picture and the frames since its keyframe.
+constexpr Duration max_backfill_duration = backfill_duration + max_picture_hold + 20s;
 /// The range of bundle rates for which the backfill is sized. Below 30 frames a second, audio may form
 /// bundles of its own.
 constexpr Duration min_bundle_interval = 8ms;
@@ -45,6 +49,19 @@ void HlsStream::advance_time(Duration elapsed_time) {
   const std::lock_guard lock(mutex_);
   if (time_since_stop_) *time_since_stop_ += elapsed_time;
   for (NamedRendition& named : renditions_) named.rendition.extend_gap_budget(elapsed_time);
+}
+
+const NamedRendition* HlsStream::find_rendition(std::string_view name) const {
+  const auto named = std::ranges::find(renditions_, name, &NamedRendition::name);
+  if (named != renditions_.end()) return &*named;
+  if (video_renditions_.empty() || std::ranges::count(video_names, name) == 0) return nullptr;
+  return &renditions_[video_renditions_.back()];
+}
+
+bool HlsStream::may_resolve_to(std::string_view name, std::string_view rendition_name) {
+  const auto found = std::ranges::find(video_names, name);
+  return name == rendition_name ||
+         (found != video_names.end() && std::find(video_names.begin(), found, rendition_name) != found);
 }
 
 bool HlsStream::is_ready(const NamedRendition& named) const {
@@ -111,11 +128,11 @@ void HlsStream::handle_probe_message(const Bundle& bundle) {
     return handle_error({ErrorCode::unavailable, "the channel's feed has closed"});
   live_index_ = description_.released_end - 1;
   const MediaSpan span = get_media_span(bundle).value_or(MediaSpan{});
+  const Duration duration = backfill_duration + (bundle.video.frames.empty() ? max_picture_hold : 0s);
   const BundleIndex backfill_count =
-      backfill_duration / std::clamp(span.end - span.start, min_bundle_interval, max_bundle_interval);
+      duration / std::clamp(span.end - span.start, min_bundle_interval, max_bundle_interval);
   // The probe starts at the last keyframe, which can be older: the picture may be still, or keyframes rare.
   first_index_ = std::min(live_index_ - std::min(live_index_, backfill_count), bundle.index);
-  earlier_video_ = bundle.video.frames.empty() ? EarlierVideo::none : EarlierVideo::possible;
   start_outputs();
   on_change_(nullptr);
 }
@@ -130,9 +147,9 @@ void HlsStream::start_outputs() {
   renditions_.clear();
   renditions_.reserve(max_rendition_count + 2 * description_.languages.size() + 1);
   video_renditions_.clear();
-  early_bundles_.clear();
+  first_time_.reset();
   aligner_ = OutputAligner(description_.output_delays);
-  add_video_rendition(first_index_);
+  add_video_rendition({make_video_packager(load_cmaf_muxer()), first_index_});
   output_renditions_.assign(description_.languages.size(), {});
   for (size_t index = 0; index < description_.languages.size(); ++index) {
     const auto add_rendition = [&](Kind kind, std::string name, std::string language) {
@@ -197,22 +214,18 @@ void HlsStream::add_bundle(size_t output_index, const Bundle& bundle) {
     const std::vector<Bundle> videos = split_video(bundle);
     for (size_t index = 0; index < videos.size(); ++index)
       add_to_rendition(video_renditions_[index], videos[index]);
+    if (const std::optional<MediaSpan> span = get_media_span(bundle); span && !first_time_)
+      first_time_ = span->start;
+    if (bundle.index == live_index_ && extend_backfill(bundle)) return;
   }
   for (const size_t index : output_renditions_[output_index]) add_to_rendition(index, bundle);
 }
 
 std::vector<Bundle> HlsStream::split_video(const Bundle& bundle) {
   const auto videos = split_renditions(bundle.video, h264::split_frame);
-  while (video_renditions_.size() < videos.size()) {
-    add_video_rendition(bundle.index - early_bundles_.size());
-    for (const Bundle& early : early_bundles_) renditions_.back().rendition.add_bundle(early);
-  }
-  if (videos.empty() && bundle.index < first_index_ + max_early_bundle_count &&
-      bundle.index == first_index_ + early_bundles_.size()) {
-    early_bundles_.push_back(bundle);
-  } else {
-    early_bundles_ = {};
-  }
+  // Until now a lower rendition has had the frames of the lowest one, so it starts as a copy of that.
+  while (video_renditions_.size() < videos.size())
+    add_video_rendition(renditions_[video_renditions_.back()].rendition);
   std::vector<Bundle> bundles(video_renditions_.size(), bundle);
   for (size_t index = 0; index < bundles.size() && !videos.empty(); ++index) {
     BundleVideo& video = bundles[index].video = videos[std::min(index, videos.size() - 1)];
@@ -222,16 +235,24 @@ std::vector<Bundle> HlsStream::split_video(const Bundle& bundle) {
   return bundles;
 }
 
-void HlsStream::add_video_rendition(BundleIndex first_index) {
-  const size_t count = video_renditions_.size();
+void HlsStream::add_video_rendition(Rendition rendition) {
+  const std::string name(video_names[video_renditions_.size()]);
   video_renditions_.push_back(renditions_.size());
-  renditions_.push_back({NamedRendition::Kind::video,
-                         count == 0 ? "video" : "video-" + std::to_string(count),
-                         "",
-                         {make_video_packager(load_cmaf_muxer(), count == 0 || first_index == first_index_
-                                                                     ? earlier_video_
-                                                                     : EarlierVideo::possible),
-                          first_index}});
+  renditions_.push_back({NamedRendition::Kind::video, name, "", std::move(rendition)});
+}
+
+// The first estimate is too short if earlier bundles had a higher rate, or if they start with a held picture
+// or far from a keyframe.
+bool HlsStream::extend_backfill(const Bundle& live_bundle) {
+  const Rendition& video = renditions_.front().rendition;
+  const std::optional<MediaSpan> span = get_media_span(live_bundle);
+  if (video.get_segments().size() >= required_segment_count || first_index_ == 0 || has_reached_retention_ ||
+      (span && span->start - first_time_.value_or(span->start) >= max_backfill_duration))
+    return false;
+  previous_first_index_ = first_index_;
+  first_index_ -= std::min(first_index_, live_index_ - first_index_ + 1);
+  start_outputs();
+  return true;
 }
 
 void HlsStream::finish_output(size_t output_index) {
@@ -250,11 +271,15 @@ void HlsStream::finish_output(size_t output_index) {
 void HlsStream::handle_error(const Error& error) {
   if (error.code == ErrorCode::cursor_expired && first_index_ < live_index_) {
     // The retention is shorter than the backfill.
-    first_index_ += (live_index_ - first_index_) / 4 + 1;
+    has_reached_retention_ = true;
+    const BundleIndex next_index = first_index_ + (live_index_ - first_index_) / 4 + 1;
+    first_index_ =
+        first_index_ < previous_first_index_ ? std::min(next_index, previous_first_index_) : next_index;
     return start_outputs();
   }
   if (error.code == ErrorCode::channel_ended && !renditions_.empty()) {
     time_since_stop_ = 0us;
+    is_truncated_ = true;
     for (size_t index = 0; index < connections_.size(); ++index) finish_output(index);
     return;
   }

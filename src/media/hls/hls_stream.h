@@ -39,6 +39,11 @@ class HlsStream {
   /// Empty unless an operator has stopped the channel.
   std::optional<Duration> get_time_since_stop() const { return time_since_stop_; }
   const std::vector<NamedRendition>& get_renditions() const { return renditions_; }
+  /// Returns null for an unknown name. For a lower video that no bundle has had so far, it returns the lowest
+  /// one, whose files are the same: another edge may list that video from an earlier part of the show.
+  const NamedRendition* find_rendition(std::string_view name) const;
+  /// Whether find_rendition(`name`) can return the rendition called `rendition_name`.
+  static bool may_resolve_to(std::string_view name, std::string_view rendition_name);
   /// The rendition has caught up with the live output and has a complete segment, or has finished.
   bool is_ready(const NamedRendition& named) const;
   /// `named` must have a segment.
@@ -64,7 +69,9 @@ class HlsStream {
   void add_bundle(size_t output_index, const Bundle& bundle);
   /// Returns the bundle in each rendition that has been seen, best first, and starts the new ones.
   std::vector<Bundle> split_video(const Bundle& bundle);
-  void add_video_rendition(BundleIndex first_index);
+  void add_video_rendition(Rendition rendition);
+  /// Starts again from an earlier bundle, and returns true, if the segments up to `live_bundle` are too few.
+  bool extend_backfill(const Bundle& live_bundle);
   void finish_output(size_t output_index);
   void handle_error(const Error& error);
 
@@ -83,7 +90,11 @@ class HlsStream {
   /// The latest bundle when the stream started.
   BundleIndex live_index_ = 0;
   BundleIndex first_index_ = 0;
-  EarlierVideo earlier_video_ = EarlierVideo::possible;
+  /// The media time at `first_index_`.
+  std::optional<Duration> first_time_;
+  /// The value of `first_index_` before the last extension of the backfill.
+  BundleIndex previous_first_index_ = 0;
+  bool has_reached_retention_ = false;
   /// The output stops early, so other edges may have received more of it.
   bool is_truncated_ = false;
   /// The probe, and then one per output until it finishes.
@@ -92,8 +103,6 @@ class HlsStream {
   std::vector<NamedRendition> renditions_;
   /// The indices of the videos in `renditions_`, best first.
   std::vector<size_t> video_renditions_;
-  /// The first bundles, for a lower rendition whose first frame follows soon after them.
-  std::vector<Bundle> early_bundles_;
   /// For each output, the indices of its audio and its captions in `renditions_`.
   std::vector<std::vector<size_t>> output_renditions_;
   std::optional<Error> error_;

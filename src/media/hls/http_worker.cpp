@@ -5,6 +5,7 @@
 #include "adapters/directory/directory.h"
 #include "base/http/web_socket.h"
 #include "base/net/loop_thread.h"
+#include "base/security/access_token.h"
 #include "media/hls/player_files.h"
 #include "media/hls/stream_request.h"
 
@@ -16,6 +17,15 @@ constexpr Duration wait_timeout = 3 * Rendition::target_duration;
 constexpr Duration expiry_interval = 250ms;
 constexpr const char* shared_token_in_url_message =
     "a token for all channels must be in the Authorization header";
+
+/// A proxy that sends "Prefer: wait=SECONDS" (RFC 7240) can tell a silent edge from a stalled channel.
+Duration get_wait_timeout(const HttpRequest& request) {
+  constexpr std::string_view prefix = "wait=";
+  const std::string_view preference = request.get_header("Prefer");
+  const std::optional<uint64_t> wait_s =
+      preference.starts_with(prefix) ? parse_number(preference.substr(prefix.size())) : std::nullopt;
+  return wait_s && std::cmp_less(*wait_s, wait_timeout / 1s) ? std::chrono::seconds(*wait_s) : wait_timeout;
+}
 
 }  // namespace
 
@@ -75,7 +85,7 @@ std::optional<HttpResponse> HttpWorker::route_request(HttpServer::RequestId id, 
   if (resource->is_stopped && (resource->is_protected || resource->incarnation == ChannelId::none))
     return make_text_response(is_access_query ? 403 : 410, stopped_channel_message);
   if (is_access_query) return make_text_response(200, "allowed");
-  return read_or_wait(id, channel_name, std::move(*resource));
+  return read_or_wait(id, channel_name, std::move(*resource), get_wait_timeout(request));
 }
 
 std::optional<std::string> HttpWorker::authorize_request(HttpServer::RequestId id, const HttpRequest& request,
@@ -102,6 +112,11 @@ std::optional<std::string> HttpWorker::authorize_request(HttpServer::RequestId i
         [&] {
           return options_.check_session_token({channel, resource.incarnation, client_host}, session_token);
         });
+    // In a leaked URL, the session token is all that an operator has to revoke.
+    if (const auto rules = catalog_.get_access_rules(); !verdict.refusal && !rules->blocks.empty()) {
+      if (auto refusal = find_token_refusal({.token_id = get_revocation_id(session_token)}, rules->blocks))
+        return refusal;
+    }
   } else {
     verdict = tokens_.check_token(channel, token, now, [&] { return options_.check_token(channel, token); });
   }
@@ -130,7 +145,8 @@ std::optional<HttpResponse> HttpWorker::open_web_socket(HttpServer::RequestId id
 }
 
 std::optional<HttpResponse> HttpWorker::read_or_wait(HttpServer::RequestId id,
-                                                     const std::string& channel_name, HlsResource resource) {
+                                                     const std::string& channel_name, HlsResource resource,
+                                                     Duration timeout) {
   const std::shared_ptr<StreamCatalog::Entry> entry =
       catalog_.get_entry(channel_name, resource.incarnation, loop_.now());
   if (entry == nullptr) {
@@ -148,14 +164,15 @@ std::optional<HttpResponse> HttpWorker::read_or_wait(HttpServer::RequestId id,
   if (waiting_request_count_ >= 2 * options_.http.max_connection_count)
     return make_text_response(503, "too many requests are waiting");
   ++waiting_request_count_;
-  list.requests.push_back({id, std::move(resource), loop_.now() + wait_timeout});
+  list.requests.push_back({id, std::move(resource), loop_.now() + timeout});
   return std::nullopt;
 }
 
 void HttpWorker::answer_waiting_requests(WaitList& list, const std::string& rendition_name) {
   waiting_request_count_ -= list.requests.remove_if([&](const WaitingRequest& request) {
     const std::string& name = request.resource.rendition_name;
-    if (!rendition_name.empty() && !name.empty() && name != rendition_name) return false;
+    if (!rendition_name.empty() && !name.empty() && !HlsStream::may_resolve_to(name, rendition_name))
+      return false;
     const std::optional<HttpResponse> response = get_hls_response(*list.entry->stream, request.resource);
     if (response) http_.send_response(request.id, *response);
     return response.has_value();
@@ -165,12 +182,13 @@ void HttpWorker::answer_waiting_requests(WaitList& list, const std::string& rend
 void HttpWorker::expire_requests() {
   for (auto item = wait_lists_.begin(); item != wait_lists_.end();) {
     auto& [entry, requests] = item->second;
-    for (; !requests.empty() && requests.front().deadline <= loop_.now(); requests.pop_front()) {
+    waiting_request_count_ -= requests.remove_if([this](const WaitingRequest& request) {
+      if (request.deadline > loop_.now()) return false;
       // The status is 504 because after a 503 a proxy would try the other edges, and count it as a failure of
       // each.
-      http_.send_response(requests.front().id, make_text_response(504, "the channel's output has stalled"));
-      --waiting_request_count_;
-    }
+      http_.send_response(request.id, make_text_response(504, "the channel's output has stalled"));
+      return true;
+    });
     if (requests.empty()) entry->waiting_threads &= ~thread_bit_;
     item = requests.empty() ? wait_lists_.erase(item) : std::next(item);
   }

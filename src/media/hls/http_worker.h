@@ -39,7 +39,7 @@ class HttpWorker {
   std::optional<HttpResponse> route_request(HttpServer::RequestId id, const HttpRequest& request);
   std::optional<HttpResponse> open_web_socket(HttpServer::RequestId id, const HttpRequest& request);
   std::optional<HttpResponse> read_or_wait(HttpServer::RequestId id, const std::string& channel_name,
-                                           HlsResource resource);
+                                           HlsResource resource, Duration timeout);
   /// Returns the refusal, or records in `resource` how the request was authorized.
   std::optional<std::string> authorize_request(HttpServer::RequestId id, const HttpRequest& request,
                                                HlsResource& resource);

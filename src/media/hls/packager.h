@@ -42,6 +42,9 @@ struct PackagedPart {
   }
 };
 
+/// No part is longer.
+inline constexpr Duration max_part_duration = 270ms;
+
 /// Turns one track of consecutive bundles into parts. Packagers that started at different bundles produce the
 /// same bytes once both have seen `max_memory` of media, except in parts with is_reproducible=false.
 class Packager {
@@ -49,19 +52,20 @@ class Packager {
   static constexpr Duration max_memory = 4s;
 
   virtual ~Packager() = default;
+  virtual std::unique_ptr<Packager> clone() const = 0;
   /// Shows a channel's first bundles, before any is packaged, until this returns true.
   virtual bool preview_bundle(const Bundle& /*bundle*/) { return true; }
   /// Throws std::runtime_error for media that cannot be muxed.
   virtual PackagedPart package_part(const PartInput& input) = 0;
 };
 
-/// Whether the channel had video before the first bundle that a packager receives.
-enum class EarlierVideo : uint8_t { possible, none };
+/// After this much audio without a frame, the video is black. The last picture will leave the log, and an
+/// edge that starts later must produce the same bytes. By then a merger requires a keyframe anyway.
+inline constexpr Duration max_picture_hold = 15s;
 
 /// Repeats the last picture while there is no frame, and substitutes black frames for withheld video and
 /// before the first keyframe, so that players go on with the audio.
-std::unique_ptr<Packager> make_video_packager(const CmafMuxer& muxer,
-                                              EarlierVideo earlier_video = EarlierVideo::possible);
+std::unique_ptr<Packager> make_video_packager(const CmafMuxer& muxer);
 /// Keeps the samples continuous, with silence for missing audio.
 std::unique_ptr<Packager> make_audio_packager(const CmafMuxer& muxer);
 /// Produces WebVTT cues without the file header.

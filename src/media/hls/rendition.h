@@ -17,7 +17,7 @@ class Rendition {
   /// Every segment's duration rounds to at most this, as HLS requires.
   static constexpr std::chrono::seconds target_duration{4};
   /// Whole frames fill at least the required 85% of it, at every usual frame rate.
-  static constexpr Duration part_target_duration = 270ms;
+  static constexpr Duration part_target_duration = max_part_duration;
   static constexpr size_t listed_segment_count = 8;
 
   struct Part {
@@ -60,6 +60,13 @@ class Rendition {
   bool is_finished() const { return is_finished_; }
 
  private:
+  /// A copy of a Rendition continues independently, and shares only the bytes of the existing parts.
+  struct PackagerPointer : std::unique_ptr<Packager> {
+    explicit PackagerPointer(std::unique_ptr<Packager> packager) : unique_ptr(std::move(packager)) {}
+    PackagerPointer(const PackagerPointer& other) : unique_ptr(other->clone()) {}
+    PackagerPointer(PackagerPointer&&) = default;
+  };
+
   void end_preview();
   void append_bundle(const Bundle& bundle);
   void start_timeline(Duration time, Duration warmup_duration);
@@ -72,7 +79,7 @@ class Rendition {
   void complete_part();
   void complete_segment();
 
-  std::unique_ptr<Packager> packager_;
+  PackagerPointer packager_;
   BundleIndex next_index_;
   bool is_previewing_;
   std::vector<Bundle> previewed_bundles_;

@@ -15,12 +15,14 @@ constexpr Duration max_bridged_pause = 2 * min_filled_pause;
 constexpr Duration min_replayed_pause = 4s;
 /// The frame size limit of H.264 level 5.2. Bounds the size of a black frame.
 constexpr int64_t max_macroblock_count = 36'864;
+/// Bounds how long a frame's presentation time can affect later frames.
+constexpr Duration max_presentation_lead = 1s;
 
 class VideoPackager final : public Packager {
  public:
-  VideoPackager(const CmafMuxer& muxer, EarlierVideo earlier_video)
-      : muxer_(muxer),
-        state_(earlier_video == EarlierVideo::none ? State::awaiting_keyframe : State::unknown) {}
+  explicit VideoPackager(const CmafMuxer& muxer) : muxer_(muxer) {}
+
+  std::unique_ptr<Packager> clone() const override { return std::make_unique<VideoPackager>(*this); }
 
   /// Players size their window or their transcode by the first picture, so the black frames before late video
   /// have its size.
@@ -54,6 +56,9 @@ class VideoPackager final : public Packager {
       add_black_frame(0, {input.span.start, middle});
       add_black_frame(1, {middle, input.span.end});
     }
+    is_sample_end_known_ =
+        state_ != State::unknown || (!input.bundles.empty() && !input.bundles.back().video.frames.empty() &&
+                                     input.span.end - video_end_ < min_filled_pause);
     part.is_independent = !samples_.empty() && samples_.front().is_keyframe;
     if (samples_.empty()) return part;
     part.data = Bytes::copy_from(
@@ -65,7 +70,7 @@ class VideoPackager final : public Packager {
   enum class State : uint8_t { unknown, decodable, awaiting_keyframe };
 
   void describe_start(const PartInput& input, PackagedPart& part) const {
-    part.is_reproducible = state_ != State::unknown;
+    part.is_reproducible = state_ != State::unknown && is_sample_end_known_;
     if (!input.starts_segment) return;
     const std::span<const uint8_t> keyframe =
         state_ == State::decodable ? std::span<const uint8_t>(keyframe_.payload) : select_black_frame(0);
@@ -80,14 +85,27 @@ class VideoPackager final : public Packager {
     const std::optional<MediaSpan> span = get_media_span(bundle);
     if (!span) return;
     const std::vector<OutputUnit>& frames = bundle.video.frames;
-    if (bundle.index == 0) state_ = State::awaiting_keyframe;
+    if (bundle.index == 0) {
+      state_ = State::awaiting_keyframe;
+      is_sample_end_known_ = true;
+    }
     if (!frames.empty()) video_end_ = span->end;
-    if (!frames.empty() && frames.back().unit.has_flag(unit_flags::withheld)) {
+    audio_only_duration_ = frames.empty() ? audio_only_duration_ + (span->end - span->start) : 0us;
+    if (audio_only_duration_ > max_picture_hold ||
+        (!frames.empty() && frames.back().unit.has_flag(unit_flags::withheld))) {
       state_ = State::awaiting_keyframe;
     } else if (is_random_access_point(bundle)) {
       state_ = State::decodable;
       keyframe_ = frames.front().unit;
       first_shown_time_ = frames.size() > 1 ? span->start : Duration::min();
+      previous_group_end_ = latest_presentation_time_;
+    }
+    for (const OutputUnit& frame : frames) {
+      if (frame.unit.has_flag(unit_flags::withheld) ||
+          Duration(frame.unit.presentation_offset_us) > max_presentation_lead)
+        continue;
+      latest_presentation_time_ =
+          std::max(latest_presentation_time_, to_media_time(get_presentation_time(frame.unit)));
     }
     state_ == State::awaiting_keyframe ? add_black_frame(bundle.index, *span) : add_frames(frames, *span);
   }
@@ -160,12 +178,17 @@ class VideoPackager final : public Packager {
       const Unit& unit = frame.unit;
       if (unit.payload.empty()) continue;
       history_.add_frame(unit);
-      samples_.push_back(make_video_sample(unit, later_frame_count, decode_span, first_shown_time_));
+      MediaSample& sample =
+          samples_.emplace_back(make_video_sample(unit, later_frame_count, decode_span, first_shown_time_));
+      // Raw video can end between a P-frame and the B-frames that it precedes. A player that sees
+      // presentation times repeat or go back uses the decode times from then on, and loses sync.
+      if (sample.presentation_time < previous_group_end_ + hidden_frame_duration)
+        sample.presentation_time = previous_group_end_ += hidden_frame_duration;
     }
   }
 
   const CmafMuxer& muxer_;
-  State state_;
+  State state_ = State::unknown;
   std::optional<Duration> preview_end_;
   std::array<Bytes, 2> initial_black_frames_;
   /// The source of the parameter sets.
@@ -174,6 +197,13 @@ class VideoPackager final : public Packager {
   /// Of the last frame of the input, and of the last sample, which may be black or repeated.
   Duration video_end_{};
   std::optional<Duration> sample_end_;
+  /// At the end of the last part, `sample_end_` did not depend on bundles before the first.
+  bool is_sample_end_known_ = false;
+  /// Of the bundles since the last frame.
+  Duration audio_only_duration_{};
+  /// The latest presentation time of all frames, and of those before the last keyframe.
+  Duration latest_presentation_time_ = Duration::min();
+  Duration previous_group_end_ = Duration::min();
   /// The start of the current fallback span. Earlier frames have been shown already, in processed form.
   Duration first_shown_time_ = Duration::min();
   std::vector<MediaSample> samples_;
@@ -181,8 +211,8 @@ class VideoPackager final : public Packager {
 
 }  // namespace
 
-std::unique_ptr<Packager> make_video_packager(const CmafMuxer& muxer, EarlierVideo earlier_video) {
-  return std::make_unique<VideoPackager>(muxer, earlier_video);
+std::unique_ptr<Packager> make_video_packager(const CmafMuxer& muxer) {
+  return std::make_unique<VideoPackager>(muxer);
 }
 
 }  // namespace tracksplit

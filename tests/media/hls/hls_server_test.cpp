@@ -141,6 +141,26 @@ TEST_F(HlsServerTest, ProtectedResponsesArePrivateAndNeverHoldTheTokenOfACdn) {
   }
 }
 
+TEST_F(HlsServerTest, SessionTokenCanBeRevokedByItself) {
+  const std::string path = "/live/news/7/video/playlist.m3u8?session=";
+  const std::string leaked_token = derive_session_token("leaked", {"news", incarnation});
+  const std::string other_token = derive_session_token("other", {"news", incarnation});
+  ASSERT_THAT(fetch_url(path + leaked_token), StartsWith("HTTP/1.1 200 "));
+  server.set_access_rules({{{BlockKind::credential, get_revocation_id(leaked_token)}}});
+  EXPECT_THAT(fetch_url(path + leaked_token),
+              testing::AllOf(StartsWith("HTTP/1.1 403 "), HasSubstr("revoked")));
+  EXPECT_THAT(fetch_url(path + other_token), StartsWith("HTTP/1.1 200 "));
+}
+
+TEST_F(HlsServerTest, RequestWaitsNoLongerThanItPrefers) {
+  const std::string path = "/live/news/7/video-2/playlist.m3u8?_HLS_msn=11&_HLS_part=2";
+  ASSERT_THAT(fetch_url("/live/news/7/video/playlist.m3u8"), StartsWith("HTTP/1.1 200 "));
+  const UniqueDescriptor default_request = send_request(path);
+  EXPECT_THAT(receive_response(send_request(path, "Prefer: wait=1\r\n")), StartsWith("HTTP/1.1 504 "));
+  release_bundles(504);
+  EXPECT_THAT(receive_response(default_request), StartsWith("HTTP/1.1 200 "));
+}
+
 TEST_F(HlsServerTest, OnlyUrlsThatNameThisClusterAreImmutable) {
   const std::string path = "/live/news/7/video/segment-6.m4s";
   EXPECT_THAT(fetch_url(path + "?cluster=42"), HasSubstr("max-age=60, immutable\r"));

@@ -324,6 +324,25 @@ class PlaybackTest(unittest.TestCase):
         for path in (failure_log, self.directory / "nginx-error.log", *cache_paths):
             self.assertFalse(tokens[0].rpartition(".")[2].encode() in path.read_bytes(), path)
 
+    def test_silent_edge_does_not_stall_the_cache(self) -> None:
+        self.start_cluster()
+        self.start_encoder()
+        for edge_address in self.edge_addresses:
+            self.wait_for_playlist(edge_address, 1)
+        url = self.wait_for_playlist(self.start_nginx("http"), 1)
+        self.addCleanup(self.cluster.signal_node, "edge-1", signal.SIGCONT)
+        self.cluster.signal_node("edge-1", signal.SIGSTOP)
+        query = ""
+        for _ in range(30):
+            start_time_s = time.monotonic()
+            response = fetch_response(url + query)
+            # Half of the timeout for a stalled channel, which a silent edge must not use up.
+            self.assertLess(time.monotonic() - start_time_s, 7.5)
+            self.assertEqual(response.status, 200)
+            playlist = response.body.decode()
+            number = int(re.findall(r"MEDIA-SEQUENCE:(\d+)", playlist)[0]) + playlist.count("#EXTINF")
+            query = f"?_HLS_msn={number}&_HLS_part={playlist.rpartition('#EXTINF')[2].count('#EXT-X-PART:')}"
+
     def test_page_frames(self) -> None:
         self.check_page_follows_the_viewer_and_names_each_refusal("frames")
 

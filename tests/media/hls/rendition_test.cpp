@@ -356,6 +356,22 @@ TEST_F(RenditionTest, FallbackSpanDecodesFromItsHiddenPrefix) {
                 R"(DURATION=0.267,X-CONTENT="unprocessed")"));
 }
 
+TEST_F(RenditionTest, PresentationTimesIncreaseWhereRawVideoEndsAmongBFrames) {
+  const std::vector<Bundle> raw = generate_bundles(directory, 2, "-bf 3 -b_strategy 0 -g 60");
+  for (const size_t end_index : {26, 27, 28, 29}) {
+    bundles = generate_bundles(directory, 2, "-bf 0 -g " + std::to_string(end_index));
+    std::copy_n(raw.begin(), end_index, bundles.begin());
+    const std::vector<DecodedFrame> frames = decode_track(Kind::video);
+    ASSERT_EQ(frames.size(), 60);
+    for (size_t index = 1; index < frames.size(); ++index)
+      ASSERT_GT(frames[index].time, frames[index - 1].time) << end_index << " " << index;
+    EXPECT_NEAR(frames.back().time.count(), 59 * 1e6 / 30, 20) << end_index;
+    // Withheld frames keep their offsets, but their black substitutes have none.
+    withhold_video(0, end_index);
+    EXPECT_NEAR(decode_track(Kind::video).at(end_index).time.count(), end_index * 1e6 / 30, 10) << end_index;
+  }
+}
+
 TEST_F(RenditionTest, WithheldVideoBecomesAConstantPicture) {
   bundles = generate_bundles(directory, 4, "-bf 0 -g 60");
   withhold_video(20, 60);
@@ -410,6 +426,15 @@ TEST_F(RenditionTest, MissingAudioBecomesSilence) {
   expect_continuous_audio(48'000, 6100ms);
 }
 
+TEST_F(RenditionTest, SilenceBeforeLateAudioHasItsFormat) {
+  bundles = generate_bundles(directory, 4, "-bf 0 -g 60");
+  for (size_t index = 0; index < 20; ++index) bundles[index].audio.packets.clear();
+  const NamedRendition named = package_bundles(Kind::audio);
+  for (const Rendition::Segment& segment : named.rendition.get_segments())
+    EXPECT_EQ(segment.header_id, named.rendition.get_segments().back().header_id);
+  expect_continuous_audio(44'100, 4s);
+}
+
 TEST_F(RenditionTest, AudioClockDriftDoesNotAccumulate) {
   const std::vector<Bundle> original = generate_bundles(directory, 6, "-bf 0 -g 60");
   for (const double speed : {0.95, 1.05}) {
@@ -424,6 +449,25 @@ TEST_F(RenditionTest, AudioClockDriftDoesNotAccumulate) {
     }
     expect_continuous_audio(44'100, round<Duration>(6s * speed));
   }
+}
+
+TEST_F(RenditionTest, LateCaptionsOfOnePartShareACue) {
+  bundles = generate_bundles(directory, 8, "-bf 0 -g 60");
+  add_caption(97, 1000ms, "first");
+  add_caption(97, 2000ms, "second");
+  add_caption(99, 2500ms, "second, completed");
+  add_caption(130, 3000ms, "third");
+  const std::string cues = join_parts(package_bundles(Kind::captions).rendition);
+  EXPECT_THAT(cues, testing::ContainsRegex("^[-0-9:.> ]+\nfirst\nsecond, completed\n\n"));
+  EXPECT_THAT(cues, testing::ContainsRegex("[0-9]\nthird\n\n$"));
+}
+
+TEST_F(RenditionTest, CaptionFallbackIsMarked) {
+  bundles = generate_bundles(directory, 1, "-bf 0");
+  add_caption(10, 333ms, "");
+  bundles[10].audio.captions[0].unit.flags = unit_flags::fallback;
+  EXPECT_THAT(write_playlist(Kind::captions),
+              HasSubstr(R"(CLASS="tracksplit.fallback",START-DATE="1970-01-01T00:00:10.266Z")"));
 }
 
 TEST_F(RenditionTest, CaptionsStayTextAndEndOnSchedule) {

@@ -1,0 +1,204 @@
+// Edges that start to package at different times must serve the same files.
+
+#include <gmock/gmock.h>
+
+#include <list>
+#include <regex>
+
+#include "media/h264/renditions.h"
+#include "media/hls/hls_resource.h"
+#include "media/hls/test_bundles.h"
+#include "simulation/simulation.h"
+
+namespace tracksplit {
+namespace {
+
+using testing::HasSubstr;
+
+/// HlsStreams that read one scripted channel with the incarnation 7.
+class HlsStreamTest : public testing::Test {
+ protected:
+  struct Viewer {
+    std::unique_ptr<Connection> connection;
+    std::optional<BundleIndex> next_index;
+  };
+
+  /// `rendition_count` is zero for bundles that have only audio.
+  void append_bundles(Duration duration, size_t rendition_count, Duration interval = 33ms) {
+    const Duration end_time = next_time + duration;
+    for (size_t index = 0; next_time < end_time; ++index, next_time += interval) {
+      const Bundle& source = clip[index % clip.size()];
+      Unit unit = rendition_count == 0 ? clip[1].audio.packets.at(0).unit : source.video.frames[0].unit;
+      unit.timestamp = SourceTime(next_time);
+      unit.duration_us = interval.count();
+      std::string payload(unit.payload.as_text());
+      for (size_t lower = 1; lower < rendition_count; ++lower)
+        h264::append_rendition(payload, lower, small_clip[index % clip.size()].video.frames[0].unit.payload);
+      unit.payload = Bytes::copy_from(payload);
+      Bundle& bundle = bundles.emplace_back(Bundle{.index = bundles.size()});
+      (rendition_count == 0 ? bundle.audio.packets : bundle.video.frames).push_back({unit, {{Term{1}, 1}}});
+      // A merger keeps the last group of pictures for 10 s.
+      if (rendition_count == 0 ? index * interval > 10s : unit.has_flag(unit_flags::keyframe))
+        join_index = bundle.index;
+    }
+    release_bundles();
+  }
+
+  void release_bundles() {
+    for (Viewer& viewer : viewers) {
+      while (viewer.next_index && *viewer.next_index < bundles.size())
+        viewer.connection->send(bundles[(*viewer.next_index)++]);
+    }
+  }
+
+  void accept_viewer(std::unique_ptr<Connection> connection) {
+    Viewer& viewer = viewers.emplace_back(Viewer{std::move(connection)});
+    const auto handle_request = [this, &viewer](const Frame& frame) {
+      const Cursor cursor =
+          decode<WatchRequest>(frame.body).cursor.value_or(Cursor{ChannelId{7}, join_index});
+      if (cursor.next_bundle < first_retained_index)
+        return viewer.connection->send(Error{ErrorCode::cursor_expired});
+      viewer.connection->send(WatchAccepted{cursor, MediaFormat::h264_aac});
+      viewer.connection->send(FeedDescription{42, {"original"}, "en", false, bundles.size()});
+      viewer.next_index = cursor.next_bundle;
+      release_bundles();
+    };
+    viewer.connection->set_handlers({.on_frame = handle_request, .on_close = [&viewer](const std::string&) {
+                                       viewer.next_index.reset();
+                                     }});
+  }
+
+  HlsStream& start_stream() {
+    HlsStream& stream =
+        streams.emplace_back([this] { return host.connect("edge:1"); }, "news", [](const NamedRendition*) {});
+    stream.start_packaging();
+    return stream;
+  }
+
+  static std::optional<HttpResponse> get_response(const HlsStream& stream, const std::string& path) {
+    HttpRequest request;
+    request.set_target("/live/news/7/" + path);
+    return get_hls_response(stream, HlsResource::parse_request(request).value());
+  }
+
+  /// Returns the status, which is zero if the request has to wait, and the body.
+  static std::pair<unsigned, std::string> read_file(const HlsStream& stream, const std::string& path) {
+    const HttpResponse response = get_response(stream, path).value_or(HttpResponse{.status = 0});
+    std::string body;
+    for (const Bytes& bytes : response.body) body += bytes.as_text();
+    return {response.status, body};
+  }
+
+  static std::vector<std::string> list_files(const HlsStream& stream, const std::string& rendition_name) {
+    const std::string playlist = read_file(stream, rendition_name + "/playlist.m3u8").second;
+    const std::string listed = playlist.substr(0, playlist.find("#EXT-X-PRELOAD-HINT"));
+    const std::regex pattern(R"((init|segment|part)-\d+\.\w+)");
+    std::vector<std::string> paths;
+    for (std::sregex_iterator match(listed.begin(), listed.end(), pattern); match != std::sregex_iterator();
+         ++match)
+      paths.push_back(rendition_name + "/" + match->str());
+    return paths;
+  }
+
+  /// Starts another stream, and compares it with `expected`.
+  void expect_same_files_on_cold_edge(const HlsStream& expected, const std::string& rendition_name) {
+    const HlsStream& stream = start_stream();
+    simulation.run_for(1s);
+    const std::vector<std::string> paths = list_files(expected, rendition_name);
+    ASSERT_GT(paths.size(), Rendition::listed_segment_count);
+    for (const std::string& path : paths) {
+      const auto file = read_file(stream, path);
+      ASSERT_EQ(file.first, 200) << path;
+      ASSERT_TRUE(file == read_file(expected, path)) << path;
+    }
+  }
+
+  const HlsStream& start_warm_edge(size_t rendition_count) {
+    append_bundles(4s, rendition_count);
+    const HlsStream& stream = start_stream();
+    simulation.run_for(1s);
+    return stream;
+  }
+
+  const std::vector<Bundle> clip = generate_bundles(ClipDirectory(), 2, "-bf 0 -g 60");
+  const std::vector<Bundle> small_clip = generate_bundles(ClipDirectory(), 2, "-bf 0 -g 60 -s 64x36");
+  std::vector<Bundle> bundles;
+  Duration next_time{};
+  BundleIndex join_index = 0;
+  BundleIndex first_retained_index = 0;
+  Simulation simulation;
+  SimulatedRuntime& host = simulation.add_host("edge");
+  std::list<Viewer> viewers;
+  std::unique_ptr<Listener> listener =
+      host.listen("edge:1", [this](auto connection) { accept_viewer(std::move(connection)); });
+  std::list<HlsStream> streams;
+};
+
+TEST_F(HlsStreamTest, EdgesAgreeWhileVideoIsAbsentAndAfterItReturns) {
+  const HlsStream& warm = start_warm_edge(1);
+  append_bundles(20s, 1);
+  for (const Duration pause : {8s, 13s, 24s, 35s, 70s}) {
+    SCOPED_TRACE(pause / 1s);
+    append_bundles(pause, 0, 23ms);
+    expect_same_files_on_cold_edge(warm, "video");
+    append_bundles(12s, 1);
+    expect_same_files_on_cold_edge(warm, "video");
+    streams.erase(std::next(streams.begin()), streams.end());
+  }
+}
+
+TEST_F(HlsStreamTest, ColdEdgeHasTheListedSegmentsAfterTheFrameRateFalls) {
+  const HlsStream& warm = start_warm_edge(1);
+  append_bundles(40s, 1, 8ms);
+  append_bundles(3s, 1);
+  for (const std::string name : {"video", "audio-original", "captions"})
+    expect_same_files_on_cold_edge(warm, name);
+}
+
+TEST_F(HlsStreamTest, LongerBackfillStopsAtTheRetention) {
+  append_bundles(40s, 1, 8ms);
+  append_bundles(3s, 1);
+  first_retained_index = bundles.size() - 1500;
+  const HlsStream& stream = start_stream();
+  simulation.run_for(1s);
+  EXPECT_THAT(read_file(stream, "video/playlist.m3u8").second, HasSubstr("#EXTINF"));
+  EXPECT_LT(viewers.size(), 10);
+}
+
+TEST_F(HlsStreamTest, FirstRequestForALowerVideoWaits) {
+  append_bundles(10s, 3);
+  const HlsStream& stream = start_stream();
+  std::set<unsigned> statuses;
+  ASSERT_TRUE(simulation.run_until(
+      [&] { return *statuses.insert(read_file(stream, "video-2/playlist.m3u8").first).first == 200; }, 1s));
+  EXPECT_THAT(statuses, testing::ElementsAre(0, 200));
+  EXPECT_EQ(read_file(stream, "video-3/playlist.m3u8").first, 404);
+}
+
+TEST_F(HlsStreamTest, ColdEdgeServesALowerVideoThatHasEndedOrResumed) {
+  const HlsStream& warm = start_warm_edge(3);
+  append_bundles(40s, 1);
+  expect_same_files_on_cold_edge(warm, "video-2");
+  append_bundles(5s, 2);
+  expect_same_files_on_cold_edge(warm, "video-2");
+  append_bundles(5s, 3);
+  expect_same_files_on_cold_edge(warm, "video-1");
+  expect_same_files_on_cold_edge(warm, "video-2");
+}
+
+TEST_F(HlsStreamTest, StopEndsPublicPlaylistsAndRemovesTheirMediaAtOnce) {
+  const HlsStream& stream = start_warm_edge(1);
+  const std::string playlist = read_file(stream, "video/playlist.m3u8").second;
+  const std::vector<std::string> paths = list_files(stream, "video");
+  for (Viewer& viewer : viewers) viewer.connection->send(Error{ErrorCode::channel_ended});
+  simulation.run_for(1s);
+  const std::string last_playlist = read_file(stream, "video/playlist.m3u8").second;
+  EXPECT_THAT(last_playlist, testing::EndsWith("#EXT-X-ENDLIST\n"));
+  // Another edge may have received more of the open segment.
+  EXPECT_EQ(last_playlist.rfind("#EXTINF"), playlist.rfind("#EXTINF"));
+  ASSERT_FALSE(paths.empty());
+  for (const std::string& path : paths) EXPECT_EQ(read_file(stream, path).first, 410) << path;
+}
+
+}  // namespace
+}  // namespace tracksplit
