@@ -134,6 +134,10 @@ class HlsHistory:
     def check_video(self, rendition: str, bundles: list[Bundle], native: Content,
                     lost: LostIncarnation | None) -> Iterator[Violation]:
         frames = list_units(bundles, VIDEO)
+        # A withheld frame is black, even if a later bundle has its processed picture as a decode-only frame.
+        withheld_times_us = {frame.timestamp_us for frame in frames if frame.flags & WITHHELD}
+        native = Content({time: index for time, index in native.pictures.items()
+                          if time not in withheld_times_us})
         content = self.decode_rendition(rendition)
         yield from (Violation("decoder_error", f"{rendition} {error}") for error in content.errors)
         end_time_us = max(content.pictures, default=float("-inf")) + MAX_TIME_ERROR_US

@@ -1,15 +1,17 @@
 """Shows that each exemption excuses only its documented case."""
 
 import unittest
+from unittest import mock
 
-from check_hls import is_reference_picture
+from check_hls import HlsHistory, is_reference_picture
 from check_media import check_content
 from checker import Checker
 from media_checker_test import (CHANNEL, DATE_RANGE, FRAGMENT_FORMAT, FRAME_COUNT, PLAYLIST, START,
                                 WITHHELD_INDEX, encode_audio, encode_video, make_bundles, make_output,
                                 make_record, make_viewer, replace_file)
 from media_decoder import BLACK_INDEX, Content
-from protocol import LANGUAGES, REPEATED, VIDEO, Bundle, Cursor, SalvageAvailable, WatchAccepted, WatchRequest
+from protocol import (LANGUAGES, REPEATED, VIDEO, WITHHELD, Bundle, Cursor, SalvageAvailable, WatchAccepted,
+                      WatchRequest)
 from quorum_loss import find_lost_incarnation
 from record import Client, Event, Interval, QuorumLoss, Record
 
@@ -152,6 +154,20 @@ class SubstitutePictureTest(unittest.TestCase):
         for picture_index, violation_count in ((5, 0), (4, 1), (BLACK_INDEX, 1)):
             content = Content({5: 5, 6: picture_index})
             self.assertEqual(len(list(check_content(frames, content))), violation_count)
+
+    def test_expects_black_in_hls_for_a_withheld_frame_that_is_a_later_reference(self) -> None:
+        reference, shown = (make_output(VIDEO, 0, sequence, b"payload", 1) for sequence in (4, 5))
+        withheld = reference._replace(unit=reference.unit._replace(flags=WITHHELD, payload=b""))
+        bundles = [Bundle(0, (), (), (withheld,)), Bundle(1, (), (), (reference, shown))]
+        withheld_time_us, shown_time_us = withheld.unit.timestamp_us, shown.unit.timestamp_us
+        native = Content({withheld_time_us: 4, shown_time_us: 5})
+        history = HlsHistory()
+        history.withheld_spans_us["video/"].add((0, float("inf")))
+        for picture_index, expected_kinds in ((BLACK_INDEX, []), (4, ["hls_wrong_picture"])):
+            content = Content({withheld_time_us: picture_index, shown_time_us - 1_200: 4, shown_time_us: 5})
+            with mock.patch.object(history, "decode_rendition", return_value=content):
+                violations = history.check_video("video/", bundles, native, None)
+                self.assertEqual([kind for kind, _ in violations], expected_kinds)
 
     def test_accepts_in_hls_only_references_beside_their_frame(self) -> None:
         frames = tuple(make_output(VIDEO, 0, sequence, b"payload", 1) for sequence in (4, 5, 6))
