@@ -79,7 +79,9 @@ class FleetScenario(Scenario):
             successor = self.cluster.create_successor(group, node)
             self.prepare_node(successor)
             successor.start_process()
-            return await node.erase_data()
+            # Deleting a merger's files can take 15 s, which would move the later faults beyond the load.
+            self.tasks.create_task(node.erase_data())
+            return
         node.set_partition_mode(TWO_WAY if action == "partition" else CONNECTED)
         node.shim.limit_disk(DISK_SIZE, action == "fill_disk", SLOW_SYNC_S if action == "slow_disk" else 0)
         await asyncio.sleep(duration_s)
@@ -134,6 +136,6 @@ class FleetScenario(Scenario):
         follower.cancel()
         await self.read_all_outputs()
         if status := await load:
-            details = "\n".join(path.read_text()[-MAX_DETAIL_SIZE:]
+            details = "\n".join(path.read_text()[:MAX_DETAIL_SIZE]
                                 for path in sorted(self.cluster.directory.glob("load.*")))
             raise RuntimeError(f"the load failed its own checks: {status=}\n{details}")
