@@ -28,3 +28,9 @@ the short slice to every thread. The comparison above was not repeated with it. 
 repairs took under 1.2 s. A contended leader had announced its lag, so after its failure the followers waited 750 ms longer for an election.
 The ingests asked for successors first: 29 channels got one, the first ones 170 ms before their own election. `lagging_quorum` and
 `merger_replacement` had gaps of 1.3 s under the same contention. The stall of 11 s that was seen once did not recur.
+
+## Fault tests beside each other
+
+With as many fault tests at once as their declared cores allow, the host took 26 to 32% of a 32-core virtual machine's CPU time, and five scenarios refused or suspended channels.
+Two at a time, it took at most 4%, and the four of them that were run again passed. Side by side, `constant_delay` had 24.2 channels per core on 0.3.0 and 24.3 on 0.4.0, so the
+product's cost is not the cause. `.ci/run` now fills half of the cores with them. No test's limits, workload or seed changed.
