@@ -17,10 +17,18 @@ class ReloadingSigner {
   std::shared_ptr<const TokenSigner> get_signer() const;
 
  private:
+  struct KeyFile {
+    TokenKey key;
+    std::string version;
+  };
+
   void reload_until_stopped(const std::stop_token& stop);
+  void reload_keys();
 
   const Credentials credentials_;
   const TokenScope scope_;
+  std::vector<KeyFile> files_;
+  std::vector<std::string> last_errors_;
   mutable std::mutex mutex_;
   std::shared_ptr<const TokenSigner> signer_;
   std::jthread thread_;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <sys/fsuid.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <fstream>
@@ -84,6 +85,31 @@ TEST_F(CredentialsTest, AWithdrawnKeyBecomesInvalidWhateverTheOtherFilesHold) {
   fs::remove(directory / "token.key");
   wait_for_refusal("token");
   EXPECT_EQ(signer.get_signer()->compute_signature("news", "0"), std::nullopt);
+}
+
+TEST_F(CredentialsTest, OnlyUnchangedKeysStayValidAtTheLimitOfDescriptors) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizer's type checks need descriptors";
+#endif
+  const Credentials credentials(output_ / "ingest");
+  const fs::path path = output_ / "ingest/token-shop.key";
+  std::ofstream(path) << std::string(32, 's');
+  const std::string kept_token = credentials.load_token_signer(TokenScope::publish).issue_token("news");
+  const std::string token =
+      credentials.load_token_signer(TokenScope::publish, "token-shop").issue_token("news");
+  const ReloadingSigner signer(credentials, TokenScope::publish);
+  const auto is_valid = [&](const std::string& text) {
+    return !signer.get_signer()->check_token("news", text, {}).refusal;
+  };
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit low_limit{0, limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &low_limit);
+  fs::resize_file(path, 0);
+  for (int count = 0; count < 1000 && is_valid(token); ++count) std::this_thread::sleep_for(10ms);
+  EXPECT_FALSE(is_valid(token));
+  EXPECT_TRUE(is_valid(kept_token));
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 TEST_F(CredentialsTest, KeysOfOneRoleIssueNoTokenThatAnotherAccepts) {
