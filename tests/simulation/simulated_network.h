@@ -55,6 +55,14 @@ class SimulatedNetwork {
   void partition(const SimulatedRuntime& first, const SimulatedRuntime& second);
   /// Blocks both directions between `host` and every other existing host.
   void isolate_host(const SimulatedRuntime& host);
+  /// Whether a block holds back anything that `host` sends or receives.
+  bool has_block(const SimulatedRuntime& host) const {
+    const auto involves_host = [&](const HostPair& pair) {
+      return pair.first == &host || pair.second == &host;
+    };
+    return std::ranges::any_of(blocks_, involves_host) || std::ranges::any_of(dial_blocks_, involves_host) ||
+           std::ranges::any_of(dial_refusals_, involves_host);
+  }
   /// Removes all blocks.
   void heal_partitions();
   /// Resets the connections between `host` and `peer`, or all of `host` if `peer` is null. Data in flight is
@@ -105,7 +113,7 @@ class SimulatedNetwork {
   uint32_t next_port_ = 32768;
   /// By id; null once both sockets of the connection are closed.
   std::vector<std::unique_ptr<Socket>> sockets_;
-  /// These are never iterated, because their order depends on addresses.
+  /// Nothing may depend on the order of these, which is that of their addresses.
   std::multiset<HostPair> blocks_;
   std::set<HostPair> dial_blocks_;
   std::set<HostPair> dial_refusals_;

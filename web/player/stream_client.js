@@ -25,6 +25,7 @@ import { getTokenProblem, RETRY_DELAY_MS } from './source.js';
  * @property {(problem: Problem) => void} onProblem It lasts until the next bundle.
  */
 
+const FIRST_SALVAGE_BUNDLE = 1n << 48n;
 const MAX_CONNECTION_COUNT = 4;
 const MAX_REDIRECT_COUNT = 4;
 const REDIRECT_AFTER_FAILURE = 254;
@@ -127,6 +128,7 @@ export class StreamClient {
     url.host = address;
     if (this.#language) url.searchParams.set('language', this.#language);
     url.searchParams.set('redirect_count', String(this.#isProxied ? REDIRECT_DECLINED : redirectCount));
+    url.searchParams.set('salvage', '1');
     if (this.#isAdaptive) url.searchParams.set('rendition', String(this.#decoderRendition));
     if (this.#cursor && performance.now() - this.#contactTime + this.lagMs < MAX_BACKLOG_MS) {
       url.searchParams.set('incarnation', String(this.#cursor.incarnation));
@@ -206,7 +208,7 @@ export class StreamClient {
       case 'bundle':
         return this.#handleBundle(connection, event);
       case 'skip':
-        return this.#handleSkip(connection, event.endBundle);
+        return this.#handleSkip(connection, event);
       case 'heartbeat':
         if (connection !== this.#current) return;
         this.#link.addHeartbeat();
@@ -240,9 +242,12 @@ export class StreamClient {
     this.#continueAt(connection, { incarnation, nextBundle }, isSkip);
   }
 
-  /** @param {EdgeConnection} connection @param {bigint} nextBundle */
-  #handleSkip(connection, nextBundle) {
-    if (this.#cursor && nextBundle > this.#cursor.nextBundle) this.#continueAt(connection, { ...this.#cursor, nextBundle }, true);
+  /** @param {EdgeConnection} connection @param {{firstBundle: bigint, endBundle: bigint}} skip */
+  #handleSkip(connection, { firstBundle, endBundle: nextBundle }) {
+    // A salvage from an earlier bundle would repeat units that another connection has delivered.
+    const startsSalvage = firstBundle < FIRST_SALVAGE_BUNDLE && nextBundle >= FIRST_SALVAGE_BUNDLE;
+    if (startsSalvage && firstBundle !== this.#cursor?.nextBundle) return this.#handleFailure(connection, 0);
+    if (this.#cursor && nextBundle > this.#cursor.nextBundle) this.#continueAt(connection, { ...this.#cursor, nextBundle }, !startsSalvage);
   }
 
   /** @param {EdgeConnection} connection @param {Cursor} cursor @param {boolean} isSkip */

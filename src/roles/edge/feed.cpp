@@ -146,6 +146,7 @@ void Feed::handle_message(const OutputEnded& ended) {
   is_interrupted_ = ended.is_interrupted;
   has_salvage_ = ended.has_salvage;
   is_truncated_ = ended.is_truncated;
+  live_salvage_start_ = ended.live_salvage_start;
   notify_all_readers();
 }
 

@@ -26,6 +26,8 @@ struct FeedStatus {
   /// The successor has output, and no running merger has more bundles for this feed, so viewers move on
   /// without waiting for its end.
   bool is_abandoned = false;
+  /// The successor has started, and the merger that serves this feed can add only a salvage.
+  bool has_only_salvage = false;
   /// This edge cannot reach the channel's mergers, so its viewers should try another edge.
   bool is_cut_off = false;
   /// This edge suspects that it cannot reach the mergers, so viewers should hedge at another edge.
@@ -95,6 +97,8 @@ class Feed {
   bool is_interrupted() const { return is_interrupted_; }
   bool has_salvage() const { return has_salvage_; }
   bool is_truncated() const { return is_truncated_; }
+  /// See OutputEnded.
+  BundleIndex get_live_salvage_start() const { return live_salvage_start_; }
   /// See ChannelSuspension.
   const std::string& get_suspension_reason() const { return suspension_reason_; }
   /// The same, as of the output's delay ago.
@@ -143,6 +147,7 @@ class Feed {
   bool is_interrupted_ = false;
   bool has_salvage_ = false;
   bool is_truncated_ = false;
+  BundleIndex live_salvage_start_ = 0;
   std::string suspension_reason_;
   /// By output, if it is delayed.
   std::map<size_t, std::string> delayed_suspension_reasons_;

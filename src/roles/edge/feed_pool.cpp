@@ -364,6 +364,9 @@ FeedStatus FeedPool::compute_status(Route& route) {
   if (next == nullptr || next->state == ChannelState::starting) {
     route.replacement_time = runtime_.get_observed_time();
   } else {
+    const Link* link = links_.find(route.link);
+    status.has_only_salvage =
+        feed.is_incomplete() && link != nullptr && link->is_responsive() && is_exhausted(route);
     status.is_abandoned = feed.is_incomplete() && has_due_output(*next) && is_exhausted(route);
   }
   if (channel != nullptr && channel->state == ChannelState::ended && feed.is_incomplete())

@@ -4,6 +4,8 @@
 #include <fmt/ranges.h>
 
 #include "adapters/directory/incarnations.h"
+#include "protocol/client/rendition_messages.h"
+#include "protocol/peer/live_salvage.h"
 #include "roles/edge/feed_selection.h"
 #include "roles/edge/watch_resolution.h"
 
@@ -17,6 +19,17 @@ constexpr Duration handshake_timeout = default_timing.close_timeout;
 constexpr Duration catch_up_timeout = default_timing.get_stall_timeout();
 constexpr Duration stall_timeout = 2 * default_timing.close_timeout;
 constexpr Duration closing_timeout = stall_timeout;
+
+/// Increases from each bundle to the next. Empty if the bundle is not cached, or has only captions.
+std::optional<SourceTime> find_bundle_timestamp(const BundleCache& cache, size_t output_index,
+                                                BundleIndex index) {
+  if (index < cache.get_first_index() || index >= cache.get_received_end(output_index)) return std::nullopt;
+  const BundleCache::Entry& entry = cache.get_entry(index);
+  if (const auto video = decode<BundleVideo>(entry.video); !video.frames.empty())
+    return video.frames.back().unit.timestamp;
+  const auto audio = decode<BundleAudio>(entry.get_audio(output_index));
+  return audio.packets.empty() ? std::nullopt : std::optional(audio.packets.front().unit.timestamp);
+}
 
 }  // namespace
 
@@ -194,6 +207,7 @@ void ViewerSession::start_incarnation(ChannelId channel, std::optional<BundleInd
   channel_ = channel;
   next_bundle_ = first_bundle;
   is_accepted_ = false;
+  salvage_ = nullptr;
   attach_to_feed(
       context_.feeds.get_live_feed(*context_.directory.find_channel(channel), first_bundle.has_value()));
 }
@@ -204,6 +218,7 @@ void ViewerSession::advance_state() {
 }
 
 bool ViewerSession::read_feed() {
+  if (salvage_ != nullptr && salvage_->is_pending) return await_salvage();
   if (feed_->get_error()) return handle_feed_error();
   const FeedStatus& status = feed_->get_status();
   const bool has_successor = status.successor != ChannelId::none && !request_.pin_incarnation;
@@ -235,6 +250,7 @@ bool ViewerSession::read_feed() {
     if (feed_->get_range() && *next_bundle_ >= feed_->get_range()->end) return true;
     if (*next_bundle_ < cache->get_received_end(output_index_)) return false;
     writer_.announce_suspension(*feed_, output_index_);
+    if ((status.has_only_salvage || feed_->has_salvage()) && move_to_salvage()) return true;
     if (feed_->is_ended()) {
       if (find_successor() != nullptr) return move_to_successor();
       if (feed_->is_interrupted() && may_continue()) return false;
@@ -319,6 +335,50 @@ bool ViewerSession::move_to_successor() {
   return true;
 }
 
+bool ViewerSession::move_to_salvage() {
+  const BundleIndex origin = *next_bundle_;
+  const ChannelEntry* channel = context_.directory.find_channel(channel_);
+  if (!request_.accepts_salvage || request_.pin_incarnation || channel == nullptr ||
+      origin >= first_salvage_bundle ||
+      (salvage_ != nullptr && context_.runtime.now() < salvage_->retry_time))
+    return false;
+  Feed* feed = context_.feeds.get_replay_feed(*channel, LiveSalvageId{origin}.get_first_bundle());
+  if (feed == nullptr) return false;
+  salvage_ = std::make_unique<SalvageRequest>(
+      SalvageRequest{origin, find_bundle_timestamp(*feed_->get_cache(), output_index_, origin - 1)});
+  attach_to_feed(*feed);
+  return true;
+}
+
+bool ViewerSession::await_salvage() {
+  const ChannelEntry* channel = context_.directory.find_channel(channel_);
+  const BundleIndex start = salvage_->start;
+  if (start == 0 && feed_->get_live_salvage_start() >= first_live_salvage_bundle && channel != nullptr) {
+    salvage_->start = feed_->get_live_salvage_start();
+    if (Feed* feed = context_.feeds.get_replay_feed(*channel, salvage_->start)) attach_to_feed(*feed);
+    return true;
+  }
+  const BundleCache* cache = feed_->get_cache();
+  const auto timestamp =
+      cache != nullptr ? find_bundle_timestamp(*cache, output_index_, start) : std::nullopt;
+  const FeedStatus& status = feed_->get_status();
+  if (!timestamp && feed_->is_incomplete() && !status.is_abandoned && !status.is_cut_off && !status.is_lost)
+    return false;
+  salvage_->is_pending = false;
+  salvage_->retry_time = context_.runtime.now() + context_.options.links.silence_timeout;
+  // The uncommitted end of a former leader's log can differ from the log that the viewer has read.
+  if (timestamp > salvage_->previous_timestamp) {
+    writer_.send_message(BundlesSkipped{salvage_->origin, start});
+    next_bundle_ = start;
+  } else if (channel != nullptr) {
+    attach_to_feed(context_.feeds.get_live_feed(*channel, true));
+  } else if (!move_to_successor()) {
+    redirect_viewer("the incarnation has left the directory");
+    return false;
+  }
+  return true;
+}
+
 bool ViewerSession::accept_request() {
   const std::vector<std::string>& languages = feed_->get_languages();
   if (request_.language.empty()) request_.language = languages.front();
@@ -330,6 +390,7 @@ bool ViewerSession::accept_request() {
   }
   // A viewer that hedges keeps its previous edge until this one has caught up.
   if (can_switch_ && next_bundle_ > feed_->get_cache()->get_video_end() && feed_->is_incomplete() &&
+      !feed_->get_status().has_only_salvage &&
       context_.runtime.get_observed_time() - transition_time_ < context_.options.links.silence_timeout)
     return false;
   if (!next_bundle_) next_bundle_ = writer_.choose_first_bundle(*feed_->get_cache(), output_index_);

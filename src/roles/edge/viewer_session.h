@@ -32,6 +32,18 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
  private:
   enum class State : uint8_t { awaiting_request, awaiting_channel, watching, closing };
 
+  /// The viewer's position in the output when it requested a live salvage.
+  struct SalvageRequest {
+    BundleIndex origin = 0;
+    /// Of the bundle before `origin`, if that was cached.
+    std::optional<SourceTime> previous_timestamp;
+    /// Zero until the merger has named it.
+    BundleIndex start = 0;
+    bool is_pending = true;
+    /// After a failure. A more current copy of the log may have returned by then.
+    Instant retry_time;
+  };
+
   void handle_frame(const Frame& frame);
   void handle_browser_input(const Bytes& input);
   void handle_timer();
@@ -45,6 +57,10 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   bool update_feed();
   bool handle_feed_error();
   bool move_to_successor();
+  /// Requests the units after the viewer's last bundle, which the incarnation cannot output any more.
+  bool move_to_salvage();
+  /// Skips to the requested salvage once its first bundle has arrived, or returns to the output.
+  bool await_salvage();
   /// A new viewer starts with the predecessor while the playout delay holds this incarnation's first bundle.
   bool move_to_predecessor();
 
@@ -84,6 +100,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   ChannelId channel_ = ChannelId::none;
   /// When the state or the feed last changed, in observed time.
   Instant transition_time_;
+  /// The latest one in the current incarnation.
+  std::unique_ptr<SalvageRequest> salvage_;
   SwitchAdvisor switch_advisor_{context_, writer_};
   std::unique_ptr<Timer> timer_;
 };

@@ -6,6 +6,7 @@
 #include <bitset>
 
 #include "base/core/output_delay.h"
+#include "protocol/peer/live_salvage.h"
 
 namespace tracksplit {
 namespace {
@@ -16,6 +17,9 @@ constexpr Duration max_live_lag = 5s;
 constexpr BundleIndex max_bundles_per_second = 120;
 /// Covers the way to the last edge of a relay tree.
 constexpr Duration delivery_margin = 500ms;
+/// The outputs of a channel, and its edges, can each have stopped at another bundle.
+constexpr size_t max_live_salvage_count = 2 * max_output_count;
+constexpr Duration interruption_timeout = default_timing.get_stall_timeout();
 constexpr size_t max_queued_size = 32 * 1024 * 1024;
 
 }  // namespace
@@ -104,6 +108,7 @@ void OutputStreams::open(Link& link, const Subscribe& request) {
        .end_bundle = request.end_bundle.value_or(std::numeric_limits<BundleIndex>::max()),
        .next_video = first_bundle,
        .next_audio = std::vector(log_.get_config().outputs.size(), first_bundle),
+       .open_time = runtime_.now(),
        .is_start_optional = !request.first_bundle});
   Subscription& subscription = subscriptions_.back();
   if (request.next_bundles.size() == subscription.next_audio.size() &&
@@ -164,7 +169,10 @@ void OutputStreams::announce_suspension(const std::string& reason) {
 
 void OutputStreams::publish_read_only(const std::vector<Release>* salvage, std::optional<EndRelease> end) {
   for (Subscription& subscription : subscriptions_) {
-    if (subscription.next_video >= first_salvage_bundle) {
+    if (subscription.next_video >= first_live_salvage_bundle) {
+      send_live_salvage(subscription,
+                        {.is_interrupted = !end || end->is_interrupted, .has_salvage = end.has_value()});
+    } else if (subscription.next_video >= first_salvage_bundle) {
       if (salvage == nullptr) continue;
       accept(subscription);
       for (const Release& release : *salvage) send(subscription, release);
@@ -214,6 +222,25 @@ void OutputStreams::announce_catch_up(Subscription& subscription) {
     subscription.link->send(OutputCaughtUp{subscription.stream});
 }
 
+void OutputStreams::send_live_salvage(Subscription& subscription, OutputEnded end) {
+  const auto [origin, unit_count] = LiveSalvageId::decode_index(subscription.next_video);
+  if (live_salvages_.size() == max_live_salvage_count && !live_salvages_.contains(origin)) {
+    const auto finished =
+        std::ranges::find_if(live_salvages_, [](auto& item) { return item.second.read_units(); });
+    if (finished == live_salvages_.end()) return;
+    live_salvages_.erase(finished);
+  }
+  LiveSalvageReader& reader = live_salvages_.try_emplace(origin, log_, origin, request_flush_).first->second;
+  if (!reader.read_units()) return;
+  accept(subscription);
+  if (unit_count == 0) {
+    end.live_salvage_start = reader.find_start();
+  } else {
+    for (const Release& release : reader.get_salvage(unit_count)) send(subscription, release);
+  }
+  send_end(subscription, end);
+}
+
 void OutputStreams::send_end(Subscription& subscription, OutputEnded message) const {
   message.stream = subscription.stream;
   message.is_truncated = is_truncated_;
@@ -251,7 +278,12 @@ bool OutputStreams::start_replay(Subscription& subscription, LogIndex commit_ind
 }
 
 bool OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) {
-  // A log with a leader has no salvage.
+  if (subscription.next_video >= first_live_salvage_bundle) {
+    if (allows_live_salvage_) send_live_salvage(subscription, {.is_interrupted = true});
+    // The edge may have learned of the interruption first.
+    if (allows_live_salvage_ || runtime_.now() < subscription.open_time + interruption_timeout) return false;
+  }
+  // A log with a leader has no other salvage.
   if (subscription.next_video >= first_salvage_bundle) {
     accept(subscription);
     send_end(subscription, {});

@@ -3,6 +3,7 @@
 #include "adapters/links/link_pool.h"
 #include "channel/budget/work_budget.h"
 #include "protocol/peer/stream_messages.h"
+#include "roles/merger/live_salvage_reader.h"
 #include "roles/merger/log_replay.h"
 #include "roles/merger/playout_clock.h"
 
@@ -38,6 +39,8 @@ class OutputStreams {
   uint32_t count_viewers() const;
   size_t size() const { return subscriptions_.size(); }
   void prefetch_members() const { prefetch_elements(subscriptions_); }
+  /// For a leader whose log has been interrupted. A last copy always serves live salvages.
+  void allow_live_salvage() { allows_live_salvage_ = true; }
 
   /// The log lacks units that no other copy has, so viewers get an error in place of the end.
   void set_truncated(bool is_truncated) { is_truncated_ = is_truncated; }
@@ -50,6 +53,7 @@ class OutputStreams {
     /// The next bundle to send: its video part, and its audio part for each output.
     BundleIndex next_video = 0;
     std::vector<BundleIndex> next_audio;
+    Instant open_time;
     /// The subscriber asked for the latest join point, not for a specific bundle, so it may start later.
     bool is_start_optional = false;
     uint32_t viewer_count = 0;
@@ -69,6 +73,8 @@ class OutputStreams {
   /// Whether a release at or after `position` of `uncommitted_` is almost due.
   bool has_urgent_release(uint64_t position) const;
   void send(Subscription& subscription, const Release& release);
+  /// Sends the subscription's range of a live salvage and `end`, once the log has been read.
+  void send_live_salvage(Subscription& subscription, OutputEnded end);
   void accept(Subscription& subscription);
   static void announce_catch_up(Subscription& subscription);
   void send_end(Subscription& subscription, OutputEnded message) const;
@@ -88,6 +94,9 @@ class OutputStreams {
   bool is_truncated_ = false;
   SlidingWindow<std::pair<LogIndex, Release>> uncommitted_;
   std::vector<Subscription> subscriptions_;
+  bool allows_live_salvage_ = false;
+  /// By origin.
+  std::map<BundleIndex, LiveSalvageReader> live_salvages_;
 };
 
 }  // namespace tracksplit

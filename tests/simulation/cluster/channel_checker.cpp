@@ -61,9 +61,13 @@ void ChannelChecker::record_outcome(ChannelId incarnation, const Unit& unit, Uni
 }
 
 void ChannelChecker::record_bundle(ViewerHistory& viewer, const Bundle& bundle) {
-  if (bundle.index >= first_salvage_bundle) return record_salvage(viewer.output_index, bundle);
-  const auto [known, is_first_delivery] =
+  const bool is_salvage = bundle.index >= first_salvage_bundle;
+  if (is_salvage) record_salvage(viewer.output_index, bundle);
+  if (is_salvage && bundle.index < first_live_salvage_bundle) return;
+  const auto [known, is_new] =
       bundles_.try_emplace({viewer.incarnation, viewer.output_index, bundle.index}, bundle);
+  // A live salvage has no decisions, and repeats units that the output may still get.
+  const bool is_first_delivery = is_new && !is_salvage;
   const auto known_video = videos_.try_emplace({viewer.incarnation, bundle.index}, bundle.video).first;
   if ((known->second != bundle || known_video->second != bundle.video) &&
       !log_.may_diverge(viewer.incarnation)) {
@@ -89,7 +93,11 @@ void ChannelChecker::record_salvage(size_t output_index, const Bundle& bundle) {
                                describe_unit(track, output.unit.sequence));
       }
       check_content(track, output, source->second);
-      salvaged_units_.emplace(output_index, track, source->first);
+      if (bundle.index < first_live_salvage_bundle) {
+        salvaged_units_.emplace(output_index, track, source->first);
+      } else if (!output.unit.has_flag(unit_flags::decode_only)) {
+        live_salvage_units_.insert(source->first);
+      }
     }
   };
   record_units(video_track, bundle.video.frames);
@@ -169,12 +177,43 @@ void ChannelChecker::check_timestamp(ViewerHistory& viewer, TrackIndex track, co
     violations_.add("inconsistent_offset", "{} is shifted against the other units of its session",
                     describe_unit(track, unit.sequence));
   }
-  const ViewerHistory::LastUnit current{unit.timestamp, viewer.incarnation, unit.duration_us};
+  const ViewerHistory::LastUnit current{unit.timestamp, viewer.incarnation, UnitKey(unit)};
   const auto [entry, is_first_unit] = viewer.last_units.try_emplace(track, current);
   const ViewerHistory::LastUnit last = std::exchange(entry->second, current);
   if (!is_first_unit && last.timestamp >= current.timestamp && !log_.may_diverge(last.incarnation)) {
     violations_.add("timestamp_regression", "{} is not later than the unit before it",
                     describe_unit(track, unit.sequence));
+  }
+  if (last.incarnation != current.incarnation || track == config_.outputs[viewer.output_index].caption_track)
+    return;
+  for (auto item = source_units_.upper_bound(last.key);
+       item != source_units_.end() && item->first < current.key; ++item)
+    skipped_units_.insert(item->first);
+}
+
+void ChannelChecker::record_departure(const ViewerHistory& viewer, const SimulatedDisk::Replica& replica) {
+  for (const LogEntry& entry : replica.entries) {
+    const auto* record = std::get_if<UnitRecord>(&entry.record);
+    if (record == nullptr || record->unit.has_flag(unit_flags::decode_only)) continue;
+    const auto last = viewer.last_units.find(record->unit.source == Source::video
+                                                 ? video_track
+                                                 : config_.outputs[viewer.output_index].audio_track);
+    if (last != viewer.last_units.end() && record->unit.timestamp > last->second.timestamp)
+      skipped_units_.emplace(record->unit);
+  }
+}
+
+void ChannelChecker::check_skipped_units() const {
+  for (const auto& [key, source] : source_units_) {
+    const auto describe = [&, &key = key, &source = source] {
+      return fmt::format("name={} channel={} source={} sequence={}", config_.request.name,
+                         to_integer(source.incarnation), to_integer(key.source), key.sequence);
+    };
+    if (log_.may_diverge(source.incarnation)) continue;
+    if (source.outcome == UnitOutcome::acknowledged && skipped_units_.contains(key))
+      violations_.add("skipped_unit", "{} is acknowledged, but a viewer has passed it", describe());
+    if (source.outcome == UnitOutcome::rejected && live_salvage_units_.contains(key))
+      violations_.add("rejected_unit_delivered", "{} is rejected but in a live salvage", describe());
   }
 }
 

@@ -3,6 +3,7 @@
 #include "client/publisher.h"
 #include "roles/coordinator/pipelines/pipeline.h"
 #include "simulation/cluster/log_checker.h"
+#include "simulation/simulated_log_store.h"
 
 namespace tracksplit {
 
@@ -11,7 +12,7 @@ struct ViewerHistory {
   struct LastUnit {
     SourceTime timestamp;
     ChannelId incarnation = ChannelId::none;
-    uint32_t duration_us = 0;
+    UnitKey key;
   };
 
   size_t output_index = 0;
@@ -37,6 +38,10 @@ class ChannelChecker {
   void record_published_unit(const Unit& unit);
   void record_outcome(ChannelId incarnation, const Unit& unit, UnitOutcome outcome);
   void record_bundle(ViewerHistory& viewer, const Bundle& bundle);
+  /// `viewer` leaves the incarnation of `replica`, from which it could have got every acknowledged unit.
+  void record_departure(const ViewerHistory& viewer, const SimulatedDisk::Replica& replica);
+  /// Checks each viewer by itself. Call it once the publisher has all outcomes.
+  void check_skipped_units() const;
   /// Call it once every incarnation of the output has been read to its end.
   void check_output_completeness(size_t output_index) const;
 
@@ -73,6 +78,9 @@ class ChannelChecker {
   /// Output index, track and unit.
   std::set<std::tuple<size_t, TrackIndex, UnitKey>> deliveries_;
   std::set<std::tuple<size_t, TrackIndex, UnitKey>> salvaged_units_;
+  std::set<UnitKey> live_salvage_units_;
+  /// That some viewer has passed without getting them.
+  std::set<UnitKey> skipped_units_;
 };
 
 /// What the coordinator makes of a request whose stages are too cheap for more lanes than they require.

@@ -8,6 +8,8 @@ namespace {
 
 /// A viewer that has received nothing for this long is not following the live stream.
 constexpr Duration max_healthy_gap = 200ms;
+/// A viewer's gap at a lost quorum is shorter.
+constexpr Duration min_available_time = 2s;
 /// The arrival jitter that a merger ignores, and the skew within a bundle.
 constexpr Duration playout_delay_tolerance = ArrivalHistory::jitter_tolerance + max_skew;
 
@@ -80,6 +82,7 @@ void ChannelWorkload::check_end_state() {
         options_.request.name, to_integer(record.history.incarnation), record.history.output_index,
         record.is_pinned, record.viewer->get_cursor().value_or(Cursor{}).next_bundle);
   }
+  checker_.check_skipped_units();
   for (size_t output_index = 0; output_index < get_config().outputs.size(); ++output_index) {
     if (!incomplete_outputs.contains(output_index)) checker_.check_output_completeness(output_index);
   }
@@ -133,6 +136,7 @@ void ChannelWorkload::handle_accepted(ChannelId incarnation) {
     generator_.emplace(publisher_host_, rates, options_.source, [this](const Unit& unit) {
       TRACKSPLIT_CHECK(publisher_->publish(unit));
       checker_.record_published_unit(unit);
+      record_node_faults();
       publish_times_.emplace(UnitKey(unit), simulation_.get_time());
       if (options_.request.playout_delay > 0us)
         capture_times_.emplace(UnitKey(unit), simulation_.get_time() - generator_->get_unit_age());
@@ -185,10 +189,10 @@ void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> curs
                     .wait_for_channel = true},
       Viewer::Handlers{
           .on_accepted =
-              [&record, number](const WatchAccepted& accepted, const std::string& address) {
+              [this, &record, number](const WatchAccepted& accepted, const std::string& address) {
                 spdlog::debug("viewer {} accepted: channel={} next_bundle={} address={}", number,
                               to_integer(accepted.cursor.incarnation), accepted.cursor.next_bundle, address);
-                record.history.enter_incarnation(accepted.cursor.incarnation);
+                enter_incarnation(record, accepted.cursor.incarnation);
               },
           .on_bundle = [this, &record](const Bundle& bundle) { handle_bundle(record, bundle); },
           .on_interrupted =
@@ -213,6 +217,32 @@ void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> curs
                 record.notice_time = simulation_.get_time();
               },
       });
+}
+
+void ChannelWorkload::record_node_faults() {
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    if (node.process == nullptr || node.host.is_paused() || simulation_.get_network().has_block(node.host))
+      last_fault_times_[node.host.get_name()] = simulation_.get_time();
+  }
+}
+
+bool ChannelWorkload::is_node_available(const SimulatedNode& node) const {
+  const auto fault = last_fault_times_.find(node.host.get_name());
+  return fault == last_fault_times_.end() || simulation_.get_time() - fault->second > min_available_time;
+}
+
+void ChannelWorkload::enter_incarnation(ViewerRecord& record, ChannelId incarnation) {
+  const ChannelId previous = record.history.incarnation;
+  record.history.enter_incarnation(incarnation);
+  if (previous == ChannelId::none || previous == incarnation) return;
+  record_node_faults();
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    if (!is_node_available(node)) continue;
+    for (const auto& [id, replica] : node.data.disk.replicas) {
+      if (id >= previous && id < incarnation && incarnations_.contains(id))
+        checker_.record_departure(record.history, replica);
+    }
+  }
 }
 
 void ChannelWorkload::read_salvage(const ViewerRecord& record, const Cursor& cursor) {
@@ -254,7 +284,11 @@ void ChannelWorkload::handle_bundle(ViewerRecord& record, const Bundle& bundle) 
                               std::ranges::any_of(bundle.audio.packets, is_raw) ||
                               std::ranges::any_of(bundle.audio.captions, is_raw);
   ++record.bundle_count;
-  record.raw_bundle_count += record.is_last_bundle_raw ? 1 : 0;
+  if (bundle.index >= first_live_salvage_bundle) {
+    ++record.salvage_bundle_count;
+  } else if (record.is_last_bundle_raw) {
+    ++record.raw_bundle_count;
+  }
 }
 
 void ChannelWorkload::check_playout_delay(const Unit& unit) {

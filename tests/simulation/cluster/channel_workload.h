@@ -46,7 +46,9 @@ class ChannelWorkload {
     Duration longest_delay{};
     Duration start_time{};
     uint64_t bundle_count = 0;
+    /// Apart from those of a live salvage.
     uint64_t raw_bundle_count = 0;
+    uint64_t salvage_bundle_count = 0;
     /// By incarnation, after the last bundle that the viewer has received.
     std::map<ChannelId, BundleIndex> end_bundles;
     std::unique_ptr<Viewer> viewer;
@@ -92,6 +94,10 @@ class ChannelWorkload {
   void handle_accepted(ChannelId incarnation);
   void handle_publisher_end(const std::optional<Error>& error);
   void add_viewer(size_t output_index, std::optional<Cursor> cursor);
+  void record_node_faults();
+  /// The node has run, unpaused and with all its links, since before the last possible loss of a quorum.
+  bool is_node_available(const SimulatedNode& node) const;
+  void enter_incarnation(ViewerRecord& record, ChannelId incarnation);
   void read_salvage(const ViewerRecord& record, const Cursor& cursor);
   void record_gap(ViewerRecord& record) const;
   void handle_bundle(ViewerRecord& record, const Bundle& bundle);
@@ -130,6 +136,8 @@ class ChannelWorkload {
   bool is_publisher_finished_ = false;
   bool lacks_capacity_ = false;
   std::deque<ViewerRecord> viewers_;
+  /// By host name, as sampled with each published unit.
+  std::map<std::string, Duration> last_fault_times_;
 };
 
 }  // namespace tracksplit

@@ -301,7 +301,7 @@ RunPlan create_sentence_plan(uint64_t seed) {
       make_synthetic_pipeline({draw_stage(0), draw_stage(0.3), draw_stage(0.3), draw_stage(1)})};
   // The output's delay adds to the retention.
   if (plan.forbids_stalls) plan.cluster.disk.capacity *= 2;
-  // A lost quorum leaves the undecided sentences to the salvage, so live viewers have a gap of their length.
+  // A copy that has not seen the undecided sentences arrive holds their salvage for longer than the delay.
   plan.forbids_stalls = plan.profile == churn;
   return plan;
 }

@@ -36,10 +36,14 @@ const OrphanReport* LastCopySelector::find_report(const ChannelEntry& channel, N
 LastCopySelector::Survey LastCopySelector::survey_holders(const ChannelEntry& channel,
                                                           const std::vector<NodeId>& holders) const {
   Survey survey;
+  // Viewers wait for the last copy, and a merger that has just restarted must first read its log from disk.
+  const auto get_preference = [&](NodeId merger) {
+    return std::pair(merger == channel.last_copy, state_.now() - state_.get_status(merger).disconnect_time);
+  };
   for (const NodeId merger : holders) {
     if (const OrphanReport* report = find_report(channel, merger)) {
       if (survey.best_report == nullptr || *report > *survey.best_report ||
-          (*report == *survey.best_report && merger == channel.last_copy))
+          (*report == *survey.best_report && get_preference(merger) > get_preference(survey.best_holder)))
         std::tie(survey.best_holder, survey.best_report) = std::pair(merger, report);
       continue;
     }

@@ -1,0 +1,97 @@
+#include "adapters/stage/synthetic_work.h"
+#include "roles/coordinator/pipelines/builtin_pipelines.h"
+#include "simulation/checks/scripted_run.h"
+
+namespace tracksplit {
+namespace {
+
+/// Units take 300 ms to process, so a failure always finds acknowledged ones that are not output yet. The
+/// parameter is the index of the replica that remains; 0 is the leader.
+class LiveSalvageTest : public ScriptedRunTest, public testing::WithParamInterface<int> {
+ protected:
+  LiveSalvageTest() {
+    plan.cluster.node_counts[Role::merger] = 5;
+    set_translation({.delay = 300ms});
+  }
+
+  void set_translation(const SyntheticWork& work) {
+    const StageConfig fast = make_synthetic_stage_config({.delay = 20ms});
+    plan.cluster.policy.pipelines = {
+        make_synthetic_pipeline({fast, fast, fast, make_synthetic_stage_config(work)})};
+  }
+
+  void kill_majority() {
+    majority = list_replicas();
+    majority.erase(majority.begin() + GetParam());
+    for (SimulatedNode* merger : majority) SimulatedCluster::kill_node(*merger);
+  }
+
+  /// The checker reports each acknowledged unit that the viewer has skipped or got twice.
+  void expect_complete_output(Duration max_gap) {
+    expect_live_viewer(max_gap);
+    EXPECT_EQ(get_live_viewer().history.incarnation, ChannelId{2});
+    EXPECT_GT(get_live_viewer().salvage_bundle_count, 5);
+    for (SimulatedNode* merger : majority) get_cluster().start_node(*merger);
+    finish_run();
+  }
+
+  std::vector<SimulatedNode*> majority;
+};
+INSTANTIATE_TEST_SUITE_P(RemainingReplica, LiveSalvageTest, testing::Values(0, 1));
+
+TEST_P(LiveSalvageTest, ViewerGetsTheUnitsThatWereBeingProcessed) {
+  start_run();
+  kill_majority();
+  run_for(4s);
+  expect_complete_output(2s);
+}
+
+TEST_P(LiveSalvageTest, SalvageKeepsThePlayoutDelay) {
+  plan.workloads.front().request.playout_delay = 3s;
+  start_run();
+  run_for(3s);
+  kill_majority();
+  run_for(2500ms);
+  EXPECT_EQ(get_live_viewer().salvage_bundle_count, 0);
+  run_for(4s);
+  expect_complete_output(2s);
+}
+
+TEST_P(LiveSalvageTest, DelayedLanguageContinuesAcrossAnEdgeFailure) {
+  set_translation({.delay = 20ms, .sentence_duration = 5s, .sentence_interval = 6s, .sentence_latency = 2s});
+  start_run();
+  run_for(19s);
+  kill_majority();
+  ASSERT_TRUE(
+      run->get_simulation().run_until([&] { return get_live_viewer().salvage_bundle_count > 5; }, 20s));
+  for (SimulatedNode* edge : get_cluster().list_nodes(Role::edge)) {
+    SimulatedCluster::kill_node(*edge);
+    get_cluster().start_node(*edge);
+  }
+  run_for(20s);
+  EXPECT_GT(get_live_viewer().salvage_bundle_count, 64);
+  expect_complete_output(2s);
+}
+
+using MergerOutageTest = ScriptedRunTest;
+
+TEST_F(MergerOutageTest, BroadcastKeepsItsIncarnationWhileTheMergersStartInTurn) {
+  plan.cluster.node_counts[Role::merger] = 7;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  std::vector<SimulatedNode*> mergers = get_cluster().list_nodes(Role::merger);
+  std::ranges::stable_partition(
+      mergers, [&](SimulatedNode* merger) { return std::ranges::count(replicas, merger) == 0; });
+  for (SimulatedNode* merger : mergers) SimulatedCluster::kill_node(*merger);
+  run_for(8s);
+  for (SimulatedNode* merger : mergers) {
+    get_cluster().start_node(*merger);
+    run_for(300ms);
+  }
+  run_for(8s);
+  EXPECT_EQ(get_workload().get_incarnation_count(), 1);
+  finish_run();
+}
+
+}  // namespace
+}  // namespace tracksplit
