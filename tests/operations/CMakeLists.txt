@@ -3,3 +3,5 @@ foreach(name dashboard_page dashboard_cluster encoder_diagnosis webhook)
   set_tests_properties(operations.${name} PROPERTIES LABELS cluster PROCESSORS 4 TIMEOUT 600 ENVIRONMENT_MODIFICATION
     "PYTHONPATH=set:${PROJECT_SOURCE_DIR}/tools/player_bench;TRACKSPLIT_PROGRAM=set:$<TARGET_FILE:tracksplit>")
 endforeach()
+
+add_test(NAME operations.event_groups COMMAND node --test ${CMAKE_CURRENT_SOURCE_DIR}/event_groups_test.mjs)

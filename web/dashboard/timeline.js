@@ -1,6 +1,7 @@
-// The timeline of events. An incident has an event for each channel, which would hide its cause, so those share a row.
+// The timeline of events.
 
 import { createElement, createRow, createText, formatNumber, getElement, updateChildren } from "./dom.js";
+import { groupEvents } from "./event_groups.js";
 import { callApi } from "./session.js";
 import { formatState, getChannelUrl } from "./widgets.js";
 
@@ -8,29 +9,11 @@ const PAGE_ROW_COUNT = 100;
 // The limits of the API and of the coordinator's own log.
 const REQUEST_EVENT_COUNT = 1000;
 const MAX_EVENT_COUNT = 20_000;
-const MIN_GROUP_SIZE = 8;
-const MAX_GROUP_DURATION_MS = 30_000;
 
 const EVENT_CLASSES = {
   "channel.degraded": "bad", "channel.fell_back": "bad", "node.failed": "bad", "channel.refused": "warning",
   "channel.continued": "warning", "node.avoided": "warning", "channel.recovered": "good",
 };
-
-/** Returns lists of events, the one that began last first. Moves are recorded late, so ids are not in the order of time. */
-function groupEvents(events) {
-  const groups = [];
-  const openGroups = new Map();
-  for (const event of events.toSorted((first, second) => first.timeMs - second.timeMs)) {
-    const key = event.channel ? `${event.type} ${event.reason} ${event.node}` : event.id;
-    if (!openGroups.has(key) || event.timeMs - openGroups.get(key)[0].timeMs > MAX_GROUP_DURATION_MS) {
-      openGroups.set(key, []);
-      groups.push(openGroups.get(key));
-    }
-    openGroups.get(key).push(event);
-  }
-  return groups.flatMap((group) => group.length >= MIN_GROUP_SIZE ? [group] : group.map((event) => [event]))
-    .sort((first, second) => first[0].timeMs - second[0].timeMs).reverse();
-}
 
 function createTime({ time }) {
   const date = new Date(time);
