@@ -1,7 +1,9 @@
 add_test(NAME player.units COMMAND node --test ${CMAKE_CURRENT_SOURCE_DIR}/stream_client_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/delay_controller_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/playback_steering_test.mjs
-                                   ${CMAKE_CURRENT_SOURCE_DIR}/segment_prefetcher_test.mjs)
+                                   ${CMAKE_CURRENT_SOURCE_DIR}/segment_prefetcher_test.mjs
+                                   ${CMAKE_CURRENT_SOURCE_DIR}/hls_continuity_test.mjs
+                                   ${CMAKE_CURRENT_SOURCE_DIR}/tracksplit_player_test.mjs)
 
 # Sync is observed in real time, so these run like the scenarios: in the release build, on reserved cores.
 function(add_browser_tests script browser)

@@ -28,6 +28,16 @@ for (const [name, stream] of Object.entries({
   test(`the buffer ignores ${name}`, () => assert.ok(Math.abs(simulateStream(stream).buffer - steadyBuffer) < 0.001));
 }
 
+for (const speed of [1.5, 2, 4]) {
+  test(`the buffer ignores a single outage whose backlog arrives at ${speed} times real time`, () => {
+    const controller = new DelayController('default');
+    for (let time = 0; time < 30; time += FRAME_DURATION_S) {
+      controller.addArrival(time < 5 ? time : Math.max(time, 11 + (time - 5) / speed), time);
+    }
+    assert.ok(Math.abs(30 - controller.getTargetPosition(30) - steadyBuffer) < 0.001);
+  });
+}
+
 test('the buffer covers repeated outages at either setting', () => {
   assert.ok(simulateStream({ delay: 'lowest', duration: 10 }).buffer < steadyBuffer / 2);
   for (const delay of ['default', 'lowest']) {

@@ -20,6 +20,25 @@ test('does not seek back if the element has started to play during the first bac
   assert.deepEqual([video.currentTime, video.playbackRate], [10.1, 0]);
 });
 
+test('reports a hold for lack of media as a stall, until media arrives', ({ mock }) => {
+  mock.timers.enable({ apis: ['setTimeout'] });
+  const controller = new DelayController('default');
+  const stallChanges = [];
+  steering.destroy();
+  steering = new PlaybackSteering(video, controller, () => stallChanges.push(steering.isStalled));
+  video.currentTime = 10.05;
+  controller.addArrival(0, 10.5);
+  steering.steerPlayback(0, 10.5, false);
+  steering.steerPlayback(0.1, 10.5, false);
+  mock.timers.tick(250);
+  assert.deepEqual([video.playbackRate, stallChanges], [0, []]);
+  mock.timers.tick(250);
+  assert.deepEqual(stallChanges, [true]);
+  steering.steerPlayback(0.6, 11, false);
+  assert.deepEqual(stallChanges, [true, false]);
+  steering.destroy();
+});
+
 for (const canPlay of [true, false]) {
   test(`detects an element that only seeks, as in WebKitGTK, with canPlay=${canPlay}`, () => {
     if (canPlay) video.dispatchEvent(new Event('canplay'));

@@ -277,6 +277,25 @@ test('does not replay an ended stream, and reports a token that expires meanwhil
   assert.deepEqual([events, getOpenHosts()], [['ended', 'ended', 'token-expired'], []]);
 });
 
+test('waits for a show while one edge is dead, and reports a lost connection once all are', async () => {
+  startWatching();
+  sockets[0].sendMessage(23);
+  const answerRequests = async (deadHosts) => {
+    for (let count = 0; count < 3000; ++count) {
+      await advanceTime(10);
+      for (const socket of sockets.filter(({ isClosed }) => !isClosed)) {
+        if (deadHosts.includes(socket.request.host)) socket.onclose();
+        else socket.acceptRequest(0);
+      }
+    }
+  };
+  await answerRequests(['b']);
+  assert.ok(sockets.some(({ request }) => request.host === 'b'));
+  assert.deepEqual([...new Set(events)], ['ended']);
+  await answerRequests(['a', 'b', 'c']);
+  assert.equal(events.at(-1), 'reconnecting');
+});
+
 test('resumes in its rendition, and leaves a connection that continues another', () => {
   startWatching();
   sockets[0].sendRendition(2);

@@ -79,7 +79,10 @@ export class DelayController {
     // One outage, which may span adjacent intervals, does not predict another.
     const peaks = this.#intervals.map(({ max }) => max - baseline);
     const outageIndex = peaks.indexOf(Math.max(...peaks));
-    const jitter = Math.max(0, ...peaks.filter((_, index) => Math.abs(index - outageIndex) > 1));
+    // It lasts until its backlog has arrived, which may take many intervals.
+    let lastIndex = outageIndex + 1;
+    while (peaks[lastIndex + 1] < peaks[lastIndex] && this.#intervals[lastIndex].min - baseline > MIN_RESERVE_S) ++lastIndex;
+    const jitter = Math.max(0, ...peaks.filter((_, index) => index < outageIndex - 1 || index > lastIndex));
     const reserve = Math.max(MIN_RESERVE_S + JITTER_FACTOR * Math.max(jitter - MIN_RESERVE_S, 0), this.#retransmissionTime);
     return now - baseline - Math.max(Math.min(this.stallLevel + reserve, MAX_BUFFER_S), MIN_BUFFERS_S[this.#delay]);
   }

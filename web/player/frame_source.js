@@ -106,6 +106,10 @@ export class FrameSource {
     return this.#client.lagMs > MAX_LIVE_LAG_MS;
   }
 
+  get isStalled() {
+    return !!this.#timeline?.steering.isStalled;
+  }
+
   updateMarks() {
     const bundleMarks = this.#timeline?.bundleMarks ?? [];
     while (bundleMarks[1]?.time <= this.#video.currentTime) bundleMarks.shift();
@@ -198,7 +202,7 @@ export class FrameSource {
       writer,
       replayGate: new ReplayGate(this.#video, writer, REPLAY_LEAD_TIME_S),
       controller,
-      steering: new PlaybackSteering(this.#video, controller),
+      steering: new PlaybackSteering(this.#video, controller, () => this.#listener.onChange()),
       bundleMarks: [],
     };
     this.#listener.onAttach();

@@ -1,5 +1,6 @@
 // Plays a channel's HLS: with hls.js, or natively in a browser without MSE.
 
+import { handleFatalErrors } from './hls_continuity.js';
 import { adaptLatency, getLatencyOptions, makePlaylistLoader, measureRoundTrip } from './hls_latency.js';
 import { HlsReplays } from './hls_replays.js';
 import { ReplayGate } from './replay_gate.js';
@@ -9,6 +10,7 @@ import { getTokenProblem, makeChannelUrl, MediaSourceClass, RETRY_DELAY_MS } fro
 /**
  * @import { default as Hls, DateRange, FragParsedData, LevelDetails } from 'hls.js'
  * @import { EdgeList } from './edge_list.js'
+ * @import { HlsPosition } from './hls_continuity.js'
  * @import { Language, Problem, Settings, Source, SourceListener } from './source.js'
  */
 
@@ -52,6 +54,7 @@ export class HlsSource {
   #listener;
   #edges;
   #address;
+  #position;
   #replays = new HlsReplays();
   #replayGate;
   #isCheckingEdge = false;
@@ -61,8 +64,12 @@ export class HlsSource {
   #playlists = {};
   #lastShiftId = '';
 
-  /** @param {HTMLVideoElement} video @param {Settings} settings @param {EdgeList} edges @param {SourceListener} listener */
-  constructor(video, settings, edges, listener) {
+  /**
+   * @param {HTMLVideoElement} video @param {Settings} settings @param {EdgeList} edges @param {SourceListener} listener
+   * @param {HlsPosition} position
+   */
+  constructor(video, settings, edges, listener, position) {
+    this.#position = position;
     this.#video = video;
     this.#settings = settings;
     this.#listener = listener;
@@ -97,6 +104,11 @@ export class HlsSource {
 
   get isBehind() {
     return !!this.hls && this.hls.latency > this.hls.maxLatency;
+  }
+
+  // The element itself reports that it waits.
+  get isStalled() {
+    return false;
   }
 
   get #playlistUrl() {
@@ -139,6 +151,7 @@ export class HlsSource {
   #destroyHls() {
     const { hls } = this;
     this.hls = null;
+    if (hls) this.#position.savePosition(hls, this.#video, this.#playlists.video);
     // Chromium keeps drawing a cue that is removed after its media.
     if (hls) hls.subtitleTrack = -1;
     hls?.destroy();
@@ -195,6 +208,7 @@ export class HlsSource {
       this.#playlists.video = details;
       if (!details.live) this.#pollForStream(hls.levels.map(({ uri }) => uri));
     });
+    hls.once(Events.LEVEL_UPDATED, (_, { details }) => this.#position.restorePosition(hls, this.#video, details));
     hls.on(Events.FRAG_PARSED, (_, data) =>
       keepSegmentPartial(data, this.#playlists[data.frag.type === 'audio' ? 'audio' : 'video']));
     hls.on(Events.BUFFER_APPENDING, (_, { type, data, offset }) => {
@@ -202,10 +216,11 @@ export class HlsSource {
       this.#replays.addFragments(data, offset ?? 0, this.#video.currentTime);
       this.#replayGate.checkPosition();
     });
-    hls.on(Events.ERROR, (_, { type, fatal, response }) => {
+    hls.on(Events.ERROR, (_, { type }) => {
       if (type === HlsClass.ErrorTypes.NETWORK_ERROR) this.#checkEdge();
-      if (fatal || [403, 410].includes(response?.code ?? 0)) this.#pollForStream();
     });
+    const canResume = async () => await this.#edges.probeAddress(this.#address) && !this.#loading.signal.aborted && !this.#isPolling;
+    handleFatalErrors(hls, HlsClass, canResume, () => this.#pollForStream());
     hls.attachMedia(this.#video);
     hls.loadSource(this.#playlistUrl.href);
     this.#listener.onAttach();

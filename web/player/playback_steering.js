@@ -15,21 +15,29 @@ const MIN_RESUME_TIME_S = 0.05;
 const NORMAL_RATE = IS_FIREFOX ? 1.0001 : 1;
 // After this the element may run out of media, so that it shows its spinner or ends.
 const MAX_HOLD_MS = 1500;
+// A shorter hold would only make the player's state flicker.
+const MIN_STALL_MS = 250;
 // WebKitGTK shows the picture at each seek, but never starts to play.
 const MAX_START_SEEK_COUNT = 4;
 
 export class PlaybackSteering {
+  /** Whether playback has been held for `MIN_STALL_MS` for lack of media. */
+  isStalled = false;
+
   #video;
   #controller;
+  #onStallChange;
   /** While `filling`, a picture waits for the live position. @type {'loading' | 'filling' | 'playing'} */
   #phase = 'loading';
   #holdTimer = 0;
+  #stallTimer = 0;
   /** The seeks that have ended without playback; NaN once it has started. */
   #startSeekCount = 0;
   #listening = new AbortController();
 
-  /** @param {HTMLVideoElement} video @param {DelayController} controller */
-  constructor(video, controller) {
+  /** @param {HTMLVideoElement} video @param {DelayController} controller @param {() => void} [onStallChange] */
+  constructor(video, controller, onStallChange) {
+    this.#onStallChange = onStallChange;
     this.#video = video;
     this.#controller = controller;
     // Keeping the pitch at another rate moves sounds by up to 50 ms against the picture.
@@ -74,10 +82,14 @@ export class PlaybackSteering {
     if (video.playbackRate !== rate * NORMAL_RATE) video.playbackRate = rate * NORMAL_RATE;
     clearTimeout(this.#holdTimer);
     this.#holdTimer = setTimeout(() => this.#holdPlayback(), 1000 * playableTime / rate);
+    clearTimeout(this.#stallTimer);
+    this.#stallTimer = 0;
+    this.#setStalled(false);
   }
 
   destroy() {
     clearTimeout(this.#holdTimer);
+    clearTimeout(this.#stallTimer);
     Object.assign(this.#video, { playbackRate: 1, preservesPitch: true });
     this.#listening.abort();
   }
@@ -87,6 +99,14 @@ export class PlaybackSteering {
     this.#video.playbackRate = 0;
     clearTimeout(this.#holdTimer);
     this.#holdTimer = setTimeout(() => { this.#video.playbackRate = NORMAL_RATE; }, MAX_HOLD_MS);
+    if (this.#phase === 'playing') this.#stallTimer ||= setTimeout(() => this.#setStalled(true), MIN_STALL_MS);
+  }
+
+  /** @param {boolean} isStalled */
+  #setStalled(isStalled) {
+    if (isStalled === this.isStalled) return;
+    this.isStalled = isStalled;
+    this.#onStallChange?.();
   }
 
   #handleStall = () => {

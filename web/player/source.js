@@ -29,6 +29,7 @@
  * @property {string | undefined} edgeAddress
  * @property {number | undefined} rendition
  * @property {boolean} isBehind Whether the network has left playback far behind the live position.
+ * @property {boolean} isStalled Whether the source holds the picture for lack of media, which the element does not report.
  * @property {() => Mark[]} updateMarks Returns the marks at the element's position.
  * @property {() => void} applySettings
  * @property {() => void} stopLoading Keeps the picture.

@@ -62,6 +62,8 @@ export class StreamClient {
   #decoderRendition = Rendition.best;
   #isCurrentSilent = false;
   #isSwitchAdvised = false;
+  /** An edge has answered that it has no stream to play. */
+  #isWaitingForStream = false;
   #edges;
   #link = new LinkMonitor();
   /** Of the last bundle or heartbeat on the current connection. */
@@ -254,7 +256,7 @@ export class StreamClient {
   #continueAt(connection, cursor, isSkip) {
     if (isSkip || !this.#cursor) this.#decoderRendition = Rendition.audioOnly;
     this.#cursor = cursor;
-    this.#hasDecoderState = false;
+    this.#hasDecoderState = this.#isWaitingForStream = false;
     this.#contactTime = performance.now();
     this.#link.restartTimeline();
     this.#promoteConnection(connection);
@@ -340,13 +342,21 @@ export class StreamClient {
     this.#closeConnection(connection);
     this.#edges.recordFailure(connection.address);
     this.#scheduleRetry(retryAfterMs);
-    if (this.#connections.size === 0 || (!this.#current && this.#endSearch)) this.#listener.onProblem('reconnecting');
+    if (this.#isDisconnected()) this.#listener.onProblem('reconnecting');
+  }
+
+  #isDisconnected() {
+    if (!this.#current && this.#endSearch) return true;
+    // A waiting client has no connection between its requests, so one failed edge says nothing about the others.
+    return this.#connections.size === 0 && (!this.#isWaitingForStream ||
+      this.#edges.listAddresses().every((address) => this.#edges.hasFailed(address) || this.#unreachableAddresses.has(address)));
   }
 
   /** @param {Problem} problem */
   #waitForStream(problem) {
     this.close();
     this.#cursor = null;
+    this.#isWaitingForStream = true;
     this.#scheduleRetry(RETRY_DELAY_MS);
     this.#listener.onProblem(problem);
   }

@@ -2,8 +2,10 @@
 
 import { EdgeList } from './edge_list.js';
 import { FrameSource } from './frame_source.js';
+import { HlsPosition } from './hls_continuity.js';
 import { HlsSource } from './hls_source.js';
 import { MediaSourceClass } from './source.js';
+import { watchForStop } from './stop_watcher.js';
 
 /**
  * @import { Language, Mark, Problem, Settings, Source } from './source.js'
@@ -24,12 +26,15 @@ export class TracksplitPlayer extends EventTarget {
   /** @type {Settings} */
   #settings;
   #edges;
+  #hlsPosition = new HlsPosition();
   /** @type {Source | null} */
   #source = null;
   /** @type {PlaybackState} */
   #playbackState = 'connecting';
   /** @type {Problem | null} */
   #problem = null;
+  /** @type {(() => void) | null} */
+  #endStopWatch = null;
   #lifetime = new AbortController();
 
   /** @param {HTMLVideoElement} video @param {Partial<Settings> & {channel: string}} options */
@@ -57,7 +62,8 @@ export class TracksplitPlayer extends EventTarget {
   get state() {
     if (this.#lifetime.signal.aborted) return 'destroyed';
     const isBehind = ['live', 'buffering'].includes(this.#playbackState) && this.#source?.isBehind;
-    return this.#problem ?? (isBehind ? 'behind' : this.#playbackState);
+    const isStalled = this.#playbackState === 'live' && this.#source?.isStalled;
+    return this.#problem ?? (isBehind ? 'behind' : isStalled ? 'buffering' : this.#playbackState);
   }
 
   get transport() {
@@ -108,15 +114,18 @@ export class TracksplitPlayer extends EventTarget {
       onProblem: (problem) => this.#handleProblem(problem),
       onChange: () => this.#reportChange(),
       onRestart: () => this.playLive(),
-    });
+    }, this.#hlsPosition);
   }
 
   destroy() {
     this.#lifetime.abort();
-    this.#destroySource();
+    // Without a source, the element may belong to another player by now.
+    if (this.#source) this.#destroySource();
   }
 
   #destroySource() {
+    this.#endStopWatch?.();
+    this.#endStopWatch = null;
     this.#source?.destroy();
     this.#source = null;
     this.#detachMedia();
@@ -133,7 +142,7 @@ export class TracksplitPlayer extends EventTarget {
   #startPlayback() {
     this.#setPlaybackState('connecting');
     this.#video.play().catch((error) => {
-      if (error.name !== 'NotAllowedError') return;
+      if (error.name !== 'NotAllowedError' || !this.#source) return;
       if (this.#video.muted) return this.#handlePause();
       this.#video.muted = true;
       this.#startPlayback();
@@ -145,6 +154,8 @@ export class TracksplitPlayer extends EventTarget {
     // Between two shows there is nothing to pause, and the source must keep waiting.
     if (this.#problem && this.#problem !== 'reconnecting') return;
     this.#source.stopLoading();
+    // A new source discards the picture, reports the stop and waits for the next show.
+    this.#endStopWatch ??= watchForStop(this.#settings, this.#edges, () => this.playLive());
     this.#problem = null;
     this.#setPlaybackState('paused');
   }

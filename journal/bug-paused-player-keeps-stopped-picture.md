@@ -1,0 +1,8 @@
+# A paused player kept the picture of a stopped channel
+
+- **Found by:** An independent tester, a model, that used the player and the dashboard in Chromium.
+- **How it showed:** After an operator had stopped the channel, the still picture stayed until the viewer pressed play.
+- **Cause:** A paused player has no connection, so nothing told it of the stop.
+- **Fix:** While it is paused, the player polls the `access` path. At a stop it discards the picture, and waits for the next show as any other player does.
+- **Cost:** One small request every 3 s for each paused viewer. A viewer whose token has expired is not told of a stop.
+- **Test:** "a paused player discards its picture" in `tests/player/tracksplit_player_test.mjs`.

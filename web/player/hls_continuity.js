@@ -1,0 +1,48 @@
+// Keeps HLS playback from going back in time while a channel's output stalls.
+
+/** @import { default as Hls, LevelDetails } from 'hls.js' */
+
+/** The same at every edge, and for every rendition. @param {LevelDetails} playlist */
+function getIncarnationPath({ url }) {
+  return new URL('..', url).pathname;
+}
+
+/**
+ * A blocking reload times out whenever the output stalls, and hls.js then gives up. It resumes with its buffer.
+ * @param {Hls} hls @param {typeof Hls} HlsClass
+ * @param {() => Promise<boolean>} canResume Asks whether the edge still answers.
+ * @param {() => void} onFailure Runs for every other error after which hls.js cannot continue.
+ */
+export function handleFatalErrors(hls, { Events, ErrorDetails }, canResume, onFailure) {
+  const timeouts = [ErrorDetails.LEVEL_LOAD_TIMEOUT, ErrorDetails.AUDIO_TRACK_LOAD_TIMEOUT, ErrorDetails.SUBTITLE_TRACK_LOAD_TIMEOUT];
+  hls.on(Events.ERROR, async (_, { details, fatal, response }) => {
+    if (fatal && timeouts.includes(details) && await canResume()) hls.startLoad();
+    else if (fatal || [403, 410].includes(response?.code ?? 0)) onFailure();
+  });
+}
+
+/** Where HLS playback last stopped. It outlives the player's sources, because a new one starts behind the playlist's end. */
+export class HlsPosition {
+  #incarnationPath = '';
+  #dateMs = 0;
+
+  /** @param {Hls} hls @param {HTMLVideoElement} video @param {LevelDetails | undefined} playlist */
+  savePosition({ playingDate }, video, playlist) {
+    if (!playlist || !playingDate || video.played.length === 0) return;
+    this.#incarnationPath = getIncarnationPath(playlist);
+    this.#dateMs = playingDate.getTime();
+  }
+
+  /**
+   * Starts at the saved position if hls.js would start before it.
+   * @param {Hls} hls @param {HTMLVideoElement} video @param {LevelDetails} playlist The first one of `hls`.
+   */
+  restorePosition({ liveSyncPosition }, video, playlist) {
+    const fragment = playlist.fragments.at(-1);
+    if (!fragment?.programDateTime || getIncarnationPath(playlist) !== this.#incarnationPath) return;
+    const position = fragment.start + (this.#dateMs - fragment.programDateTime) / 1000;
+    const defaultPosition = (playlist.live && liveSyncPosition) || 0;
+    // A position far beyond the end is of another cluster's incarnation with the same number.
+    if (position > defaultPosition && position < playlist.edge + playlist.targetduration) video.currentTime = position;
+  }
+}
