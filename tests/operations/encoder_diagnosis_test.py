@@ -34,6 +34,15 @@ class EncoderDiagnosisTest(ClusterTestCase):
         encoder.send_signal(signal.SIGSTOP)
         self.wait_for_diagnosis(preset, "nothing usable arrives from the publisher")
 
+    def test_killed_encoder_is_not_shown_as_connected(self) -> None:
+        self.start_cluster()
+        encoder = self.start_encoder("news", SLATE, "veryfast")
+        wait_until(lambda: bool(self.run_query("channel", "inspect", "news").get("video_kbps")), "a bit rate")
+        encoder.kill()
+        detail = self.wait_for_diagnosis("news", "no publisher is connected")
+        self.assertEqual(detail["state"], "live")
+        self.assertNotIn("publisher_address", detail)
+
 
 if __name__ == "__main__":
     unittest.main(buffer=True)

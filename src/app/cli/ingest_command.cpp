@@ -138,7 +138,8 @@ class IngestNode final : public Service {
   IngestOptions add_encoder_lookup(IngestOptions options) {
     options.describe_encoder = [this](const std::string& channel) {
       return gateway_ ? EncoderStatus{gateway_->find_encoder_address(channel),
-                                      gateway_->find_encoder_problem(channel)}
+                                      gateway_->find_encoder_problem(channel),
+                                      gateway_->is_encoder_disconnected(channel)}
                       : EncoderStatus{};
     };
     return options;

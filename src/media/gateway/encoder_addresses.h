@@ -12,22 +12,41 @@ class EncoderAddresses {
  public:
   void set_address(const std::string& channel, const std::string& address) {
     const std::lock_guard lock(mutex_);
-    addresses_[channel] = address;
+    encoders_[channel] = {.address = address};
+  }
+  /// The session outlives its encoder's connection. Does nothing if another encoder has taken the channel
+  /// over.
+  void mark_disconnected(const std::string& channel, const std::string& address) {
+    const std::lock_guard lock(mutex_);
+    if (has_address(channel, address)) encoders_.at(channel).is_disconnected = true;
   }
   /// Does nothing if another encoder has taken the channel over.
   void remove_address(const std::string& channel, const std::string& address) {
     const std::lock_guard lock(mutex_);
-    if (const auto item = addresses_.find(channel); item != addresses_.end() && item->second == address)
-      addresses_.erase(item);
+    if (has_address(channel, address)) encoders_.erase(channel);
   }
   std::string find_address(const std::string& channel) const {
     const std::lock_guard lock(mutex_);
-    return addresses_.contains(channel) ? addresses_.at(channel) : "";
+    return encoders_.contains(channel) ? encoders_.at(channel).address : "";
+  }
+  bool is_disconnected(const std::string& channel) const {
+    const std::lock_guard lock(mutex_);
+    return encoders_.contains(channel) && encoders_.at(channel).is_disconnected;
   }
 
  private:
+  struct Encoder {
+    std::string address;
+    bool is_disconnected = false;
+  };
+
+  /// Requires the lock.
+  bool has_address(const std::string& channel, const std::string& address) const {
+    return encoders_.contains(channel) && encoders_.at(channel).address == address;
+  }
+
   mutable std::mutex mutex_;
-  std::map<std::string, std::string> addresses_;
+  std::map<std::string, Encoder> encoders_;
 };
 
 }  // namespace tracksplit

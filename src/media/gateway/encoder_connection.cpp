@@ -107,7 +107,9 @@ void EncoderConnection::end_stream() { close_stream(0s); }
 void EncoderConnection::interrupt_stream() { close_stream(encoder_reconnect_timeout); }
 
 void EncoderConnection::close_stream(Duration reconnect_timeout) {
-  if (!std::exchange(is_stream_closed_, true) && publisher_) publisher_->close(reconnect_timeout);
+  if (std::exchange(is_stream_closed_, true) || !publisher_) return;
+  context_.addresses.mark_disconnected(publisher_->get_channel_name(), remote_address_);
+  publisher_->close(reconnect_timeout);
 }
 
 }  // namespace tracksplit

@@ -193,6 +193,9 @@ std::string MediaGateway::find_encoder_problem(const std::string& channel) const
 std::string MediaGateway::find_encoder_address(const std::string& channel) const {
   return impl_->get_addresses().find_address(channel);
 }
+bool MediaGateway::is_encoder_disconnected(const std::string& channel) const {
+  return impl_->get_addresses().is_disconnected(channel);
+}
 std::string MediaGateway::get_rtmp_address() const { return impl_->get_rtmp_address(); }
 std::string MediaGateway::get_rtmps_address() const { return impl_->get_rtmps_address(); }
 std::string MediaGateway::get_srt_address() const { return impl_->get_srt_address(); }

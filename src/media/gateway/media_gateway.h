@@ -71,6 +71,8 @@ class MediaGateway {
   std::string find_encoder_problem(const std::string& channel) const;
   /// Empty unless an encoder publishes `channel` here. Any thread may call it.
   std::string find_encoder_address(const std::string& channel) const;
+  /// Whether the session of `channel` only waits for its encoder to reconnect. Any thread may call it.
+  bool is_encoder_disconnected(const std::string& channel) const;
 
   std::string get_rtmp_address() const;
   std::string get_rtmps_address() const;

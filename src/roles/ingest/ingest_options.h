@@ -7,10 +7,11 @@
 
 namespace tracksplit {
 
-/// What the gateway knows of the RTMP or SRT encoder of a channel. Either field may be empty.
+/// What the gateway knows of the RTMP or SRT encoder of a channel. Either text may be empty.
 struct EncoderStatus {
   std::string address;
   std::string problem;
+  bool is_disconnected = false;
 };
 
 struct IngestOptions {

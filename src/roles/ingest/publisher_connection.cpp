@@ -620,6 +620,8 @@ std::optional<PublisherActivity> PublisherConnection::describe_activity() const 
   // The gateway publishes every encoder as a backup.
   if (is_backup_ && context_.options.describe_encoder) {
     EncoderStatus encoder = context_.options.describe_encoder(request_.channel.name);
+    // A backlog still tells the coordinator that the cluster, not the encoder, has stopped the output.
+    if (encoder.is_disconnected && !stream_->is_awaiting_progress()) return std::nullopt;
     if (!encoder.address.empty()) activity.address = std::move(encoder.address);
     activity.encoder_problem = std::move(encoder.problem);
   }

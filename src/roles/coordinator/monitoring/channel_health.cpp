@@ -30,7 +30,8 @@ void ChannelHealth::add_report(const OutputActivity& output, Instant now) {
   }
   // What a new leader has not measured yet stays as it was.
   const OutputActivity previous = std::exchange(output_, output);
-  if (output.term != previous.term) output_.kbps = previous.kbps;
+  const bool has_previous_report = viewer_count_.has_value();
+  if (has_previous_report && output.term != previous.term) output_.kbps = previous.kbps;
   if (output.delay == 0us) output_.delay = previous.delay;
   if (output.picture_size == PictureSize{}) output_.picture_size = previous.picture_size;
   if (!output.has_seen_picture && output.picture_fault == PictureFault::none)
@@ -136,8 +137,9 @@ std::string ChannelHealth::explain_problem(ChannelProblem problem, const Channel
     case ChannelProblem::suspended:
       return output_.suspension_reason;
     case ChannelProblem::no_input:
+      // The session of a disconnected encoder stays open at the leader, but its ingest does not report it.
       return fmt::format("{}: {}", outage,
-                         output_.has_publisher
+                         output_.has_publisher && publisher_
                              ? "nothing usable arrives from the publisher; check the encoder and its uplink"
                              : "no publisher is connected");
     case ChannelProblem::no_edge:

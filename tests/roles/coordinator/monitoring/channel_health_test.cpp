@@ -76,6 +76,14 @@ TEST_F(ChannelHealthTest, ViewerCountOutlastsALeaderThatReportedNoOutput) {
   EXPECT_EQ(health.get_viewer_count(), 1U);
 }
 
+TEST_F(ChannelHealthTest, NewCoordinatorTakesTheBitRateFromTheFirstReport) {
+  ChannelHealth health(33ms, now_);
+  health.add_report(OutputActivity{.term = Term{3}, .kbps = {.video = 2500, .audio = 128}}, now_);
+  EXPECT_EQ(health.get_output()->kbps.video, 2500U);
+  health.add_report(OutputActivity{.term = Term{4}}, now_);
+  EXPECT_EQ(health.get_output()->kbps.video, 2500U) << "a new leader has not measured it yet";
+}
+
 TEST_F(ChannelHealthTest, LostUplinkIsAttributedToThePublisherAlone) {
   output_.declared_delay = 3s;
   report_for(2500ms, 0, false);
