@@ -7,6 +7,6 @@
   least 60 s, the time for which `channel create` holds them. An H.264 pipeline without a private stage is not inherited, because a publisher could
   otherwise keep that exemption for good. Settings without any time limit would need a new kind of directory object, and commands to list it; a grant
   serves that purpose.
-- **Cost:** With a retention below 60 s, the last log of a created channel is kept for 60 s.
+- **Cost:** With a retention below 60 s, the last entry of a created channel is listed for 60 s.
 - **Test:** `BroadcastConfigTest.OperatorsSettingsOutlastStreamsUntilTheOperatorEndsThem` and
   `CreatedChannelTest.PublishersEndKeepsAllSettingsButAPipelineWithoutPrivacy`.

@@ -5,5 +5,5 @@
 - **Cause:** Only a store without any node could be restored.
 - **Fix:** A store that never had a channel yields to a running node of another cluster. The restored directory records the superseded cluster id, and its nodes are told
   to register again. A delay before the first admission would not have covered a partition.
-- **Cost:** Until a cluster's first channel, a running node of another cluster that has valid credentials and the wrong `--coordinators` brings its own directory.
+- **Cost:** See [the regression](bug-moved-edge-replaces-new-cluster.md) of the first version of this fix.
 - **Test:** `RestoreTest.NewNodesThatRegisterFirstJoinTheRestoredCluster`.

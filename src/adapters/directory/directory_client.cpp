@@ -30,6 +30,13 @@ void send_snapshot(Link& link, DirectoryUpdate snapshot, const FetchView& reques
   link.send(snapshot);
 }
 
+void remove_expired_entries(DirectoryUpdate& update) {
+  for (const ChannelEntry& channel : update.channels) {
+    if (channel.is_expired) update.removed_channels.push_back(channel.id);
+  }
+  std::erase_if(update.channels, [](const ChannelEntry& channel) { return channel.is_expired; });
+}
+
 bool may_dial(Role role, const NodeEntry& peer) {
   if (peer.state != NodeState::up || is_processor(role)) return false;
   return peer.role == Role::merger || (role == Role::merger && is_processor(peer.role)) ||
@@ -92,8 +99,9 @@ class DirectoryClient::Impl {
   const DirectoryView& get_view() const { return view_; }
 
   bool is_channel_removed(ChannelId channel) const {
+    const ChannelEntry* entry = view_.find_channel(channel);
     return !is_processor(self_.role) && channel != ChannelId::none && channel < view_.get_next_channel_id() &&
-           view_.find_channel(channel) == nullptr;
+           (entry == nullptr || entry->is_expired);
   }
 
   void open_channel(OpenChannel message, OpenHandler on_open) {
@@ -175,10 +183,13 @@ class DirectoryClient::Impl {
   }
 
   void send_registration() {
-    send(RegisterNode{
-        self_, get_known_version(), view_.is_initialized(), has_configs_, start_time_,
-        cache_.get_loaded_view().version.number,
-        handlers_.get_highest_channel_id ? handlers_.get_highest_channel_id() : ChannelId::none});
+    const auto merger_count = std::ranges::count_if(view_.get_nodes(), [](const auto& item) {
+      return item.second.role == Role::merger && item.second.state != NodeState::lost;
+    });
+    send(RegisterNode{self_, get_known_version(), view_.is_initialized(), has_configs_, start_time_,
+                      cache_.get_loaded_view().version.number,
+                      handlers_.get_highest_channel_id ? handlers_.get_highest_channel_id() : ChannelId::none,
+                      static_cast<uint32_t>(merger_count)});
   }
 
   /// Asks the next merger, and abandons the previous request.
@@ -350,6 +361,7 @@ class DirectoryClient::Impl {
   void apply_update(DirectoryUpdate update) {
     const bool has_block_change =
         update.is_snapshot || !update.blocks.empty() || !update.removed_blocks.empty();
+    if (self_.role != Role::ingest) remove_expired_entries(update);
     const ViewChanges changes = view_.apply_update(std::move(update));
     // The cluster id is durable before any handler stores data of that cluster.
     const bool stores_view = self_.role == Role::merger;

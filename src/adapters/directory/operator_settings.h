@@ -35,8 +35,10 @@ inline OperatorSettings get_operator_settings(const ChannelEntry* latest, MediaF
       apply_defaults(config.operator_settings, {.playout_delay = result.settings.playout_delay});
   // Video without a private stage is an exemption for one broadcast, which a publisher must not prolong.
   const bool is_exemption =
-      format == MediaFormat::h264_aac &&
-      std::ranges::none_of(config.tracks, [](const TrackConfig& track) { return track.stage.privacy; });
+      latest->is_privacy_exemption ||
+      (format == MediaFormat::h264_aac && std::ranges::none_of(config.tracks, [](const TrackConfig& track) {
+         return track.source == Source::video && track.stage.privacy;
+       }));
   if (is_exemption || format != config.request.format) result.settings.pipeline.clear();
   return result;
 }

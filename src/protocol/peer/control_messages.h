@@ -33,6 +33,8 @@ struct RegisterNode {
   uint64_t stored_view_number = 0;
   /// Mergers: the highest id among their replicas.
   ChannelId highest_channel_id = ChannelId::none;
+  /// The mergers in the node's view that are not lost; zero if unknown.
+  uint32_t merger_count = 0;
 };
 
 /// The coordinator does not serve this node. The node continues at `leader_address`, or at the next

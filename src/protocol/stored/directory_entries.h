@@ -155,6 +155,11 @@ struct ChannelEntry {
   ChannelId unconfirmed_predecessor = ChannelId::none;
   /// No merger has an entry of the log any more, although not all of them are lost.
   bool is_log_lost = false;
+  /// The retention has passed, and the entry only keeps the operator's settings. Mergers and edges omit it.
+  bool is_expired = false;
+  /// Its pipeline hides less of the picture than security.publish_pipeline, so no later broadcast inherits
+  /// it.
+  bool is_privacy_exemption = false;
 
   /// Whether a viewer of `earlier`, an incarnation of the same name, can move here without a step back in
   /// time.
@@ -194,6 +199,10 @@ enum class BlockKind : uint8_t {
   lost_merger,
   /// The id of a cluster that coordinators without disks had formed before they restored this one.
   superseded_cluster,
+  /// A stop, revocation or allow that was confirmed while most mergers were away, until they return.
+  unverified_edit,
+  /// The id of an election after which such edits were made. A view that has it includes them.
+  edit_epoch,
 };
 
 /// A channel that an operator has stopped, or the id of a token or key that an operator has revoked.

@@ -10,6 +10,7 @@
 #include "roles/coordinator/channels/quorum_loss.h"
 #include "roles/coordinator/channels/timeline_handover.h"
 #include "roles/coordinator/metadata/stored_directory.h"
+#include "roles/coordinator/metadata/unverified_edits.h"
 #include "roles/coordinator/nodes/node_health.h"
 #include "roles/coordinator/placement/connectivity.h"
 #include "roles/coordinator/placement/evacuation.h"
@@ -75,7 +76,6 @@ ActiveCoordinator::ActiveCoordinator(Runtime& runtime, LinkPool& links, const Cl
       publisher_(links, stored_snapshot),
       is_serving_(stored_snapshot.version.cluster_id != 0),
       base_version_(stored_snapshot.version),
-      has_unverified_commits_(!is_verified_version(stored_snapshot.version.number)),
       last_commit_time_(runtime.now()),
       last_commit_observed_time_(runtime.get_observed_time()) {
   if (!is_serving_) base_version_.cluster_id = generate_nonzero_random(runtime);
@@ -131,9 +131,8 @@ bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registrati
 
   const bool can_contribute =
       has_newer_stored_view || (registration.has_view && !is_processor(registration.node.role));
-  // A store without a channel may be a replacement that new nodes have reached before the old ones.
-  const bool may_replace_store = is_same_cluster ? !is_store_verified : !state_.has_had_channels();
-  if (!recovery_ && is_serving_ && can_contribute && may_replace_store) {
+  if (!recovery_ && is_serving_ && can_contribute &&
+      (is_same_cluster ? !is_store_verified : check_foreign_node(registration))) {
     // A coordinator that has lost the leadership also gets here. It cannot commit, so state_.now() does not
     // advance and the recovery never completes.
     recovery_.emplace(seen.cluster_id, state_.now());
@@ -162,6 +161,18 @@ bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registrati
                           seen.cluster_id, committed.cluster_id));
   }
   return false;
+}
+
+bool ActiveCoordinator::check_foreign_node(const RegisterNode& registration) {
+  // A store without a channel may be a replacement that new nodes have reached before the old ones.
+  if (state_.has_had_channels()) return false;
+  // `has_configs` shows that the node's own cluster has served it at these coordinators' addresses. A node
+  // that was restarted with other addresses can only have fetched its view from a merger.
+  if (registration.has_configs || state_.get_view().get_nodes().empty()) return true;
+  if (registration.node.role != Role::merger || registration.merger_count == 0) return false;
+  std::set<NodeId>& mergers = foreign_mergers_[registration.version.cluster_id];
+  mergers.insert(registration.node.id);
+  return 2 * mergers.size() > registration.merger_count;
 }
 
 void ActiveCoordinator::handle_view_frame(Link& link, const Frame& frame) {
@@ -294,23 +305,30 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
   const auto send_reply = [this, link](AdminReply reply) {
     admin_replies_.emplace_back(link, std::move(reply));
   };
+  const auto confirm_edit = [&](BlockKind kind, AdminReply reply) {
+    if (reply.outcome == AdminOutcome::ok && !registry_.has_merger_majority()) {
+      if (edit_epoch_ == 0) edit_epoch_ = generate_nonzero_random(runtime_);
+      record_unverified_edit(state_, edit_epoch_, {kind, request.name});
+    }
+    send_reply(std::move(reply));
+  };
   if (!is_serving_ || recovery_)
     return links_.find(link)->send(AdminReply{AdminOutcome::unavailable, "the directory is being restored"});
   switch (request.action) {
     case AdminAction::create_channel:
       return create_channel(request, send_reply);
     case AdminAction::stop_channel:
-      return send_reply(stop_channel(state_, request.name));
+      return confirm_edit(BlockKind::channel, stop_channel(state_, request.name));
     case AdminAction::end_channel:
       return send_reply(lifecycle_->end_channel(request.name));
     case AdminAction::set_priority:
       return send_reply(set_priority(state_, request.name, request.priority));
     case AdminAction::allow_channel:
-      return send_reply(remove_block(state_, {BlockKind::channel, request.name}));
+      return confirm_edit(BlockKind::channel, remove_block(state_, {BlockKind::channel, request.name}));
     case AdminAction::revoke_credential:
-      return send_reply(revoke_credential(state_, request.name));
+      return confirm_edit(BlockKind::credential, revoke_credential(state_, request.name));
     case AdminAction::allow_credential:
-      return send_reply(remove_block(state_, {BlockKind::credential, request.name}));
+      return confirm_edit(BlockKind::credential, remove_block(state_, {BlockKind::credential, request.name}));
     case AdminAction::set_parameters:
       return parameter_changes_.start_change(request, send_reply);
     case AdminAction::check_credential:
@@ -427,6 +445,7 @@ void ActiveCoordinator::advance_time() {
   for (const LinkId link : dropped_links) disconnect_link(link);
   update_suspicions();
   registry_.check_timeouts();
+  if (registry_.has_merger_majority()) remove_unverified_edits(state_);
   update_avoided_nodes(state_);
   monitor_.check_cluster();
   lifecycle_->check_timeouts(!registry_.is_in_grace_period());
@@ -451,8 +470,7 @@ void ActiveCoordinator::complete_recovery() {
   waiting_replies_.clear();
   admin_replies_.clear();
   const bool is_same_cluster = snapshot->version.cluster_id == base_version_.cluster_id;
-  // Nothing tells which blocks an earlier coordinator has added to the outdated store.
-  state_.restore_snapshot(*snapshot, !is_same_cluster || has_unverified_commits_ || !has_merger_view);
+  state_.restore_snapshot(*snapshot, !is_same_cluster || !has_merger_view);
   if (!is_same_cluster) state_.set_blocked(make_superseded_cluster_block(base_version_.cluster_id), true);
   stop_blocked_channels(state_);
   lifecycle_.emplace(state_, counters_);

@@ -44,6 +44,8 @@ class ActiveCoordinator {
  private:
   /// Returns false if the node has seen a directory that this coordinator's store does not hold.
   bool check_version(Link& link, const RegisterNode& registration);
+  /// Returns whether this store must yield to the cluster of a node that has a view of another one.
+  bool check_foreign_node(const RegisterNode& registration);
   void handle_view_frame(Link& link, const Frame& frame);
   void reject_link(Link& link, std::string rejection);
   void disconnect_link(LinkId link);
@@ -83,8 +85,10 @@ class ActiveCoordinator {
   bool is_serving_;
   /// The cluster id of all updates, and the version that the update which starts the service must exceed.
   ViewVersion base_version_;
-  /// The store's latest commits before the election were made while most mergers were away.
-  bool has_unverified_commits_;
+  /// See unverified_edits.h; zero until the first such edit.
+  uint64_t edit_epoch_ = 0;
+  /// By cluster id, the mergers of other clusters that have offered their views.
+  std::map<uint64_t, std::set<NodeId>> foreign_mergers_;
   std::optional<DirectoryUpdate> update_in_flight_;
   bool is_complete_update_in_flight_ = false;
   Instant last_commit_time_;

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "adapters/stage/media_stage_configs.h"
+#include "base/core/channel_settings.h"
 #include "base/core/check.h"
+#include "roles/coordinator/metadata/unverified_edits.h"
 
 namespace tracksplit {
 namespace {
@@ -139,6 +141,10 @@ ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<Nod
     if (!has_own_captions) source_caption_outputs.push_back(output.language);
   }
   if (!has_per_language_captions) source_caption_outputs.clear();
+  const bool is_privacy_exemption =
+      config.request.format == MediaFormat::h264_aac && policy_.publish_pipeline &&
+      lacks_video_privacy(policy_.pipelines, get_effective_settings(config).pipeline,
+                          *policy_.publish_pipeline);
   put_channel({.id = id,
                .name = config.request.name,
                .placement_version = 1,
@@ -148,7 +154,8 @@ ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<Nod
                .is_stopped = view_.get_blocks().contains({BlockKind::channel, config.request.name}),
                .source_language = config.source_language,
                .has_per_language_captions = has_per_language_captions,
-               .source_caption_outputs = std::move(source_caption_outputs)});
+               .source_caption_outputs = std::move(source_caption_outputs),
+               .is_privacy_exemption = is_privacy_exemption});
   return id;
 }
 
@@ -198,11 +205,15 @@ void ClusterState::reserve_channel_id(ChannelId id) {
 
 void ClusterState::restore_snapshot(const DirectoryUpdate& snapshot, bool keeps_all_blocks) {
   const std::set<AccessBlock> restored_blocks(snapshot.blocks.begin(), snapshot.blocks.end());
+  edited_blocks_.merge(list_missing_edits(view_.get_blocks(), restored_blocks));
   const auto restore_block = [&](const AccessBlock& block) {
     if (!edited_blocks_.contains(block) && view_.set_blocked(block, restored_blocks.contains(block)))
       changed_blocks_.insert(block);
   };
-  if (!keeps_all_blocks) std::ranges::for_each(std::set(view_.get_blocks()), restore_block);
+  for (const AccessBlock& block : std::set(view_.get_blocks())) {
+    const bool can_be_allowed = block.kind == BlockKind::channel || block.kind == BlockKind::credential;
+    if (can_be_allowed && !keeps_all_blocks) restore_block(block);
+  }
   std::ranges::for_each(restored_blocks, restore_block);
   while (!view_.get_channels().empty()) remove_channel(view_.get_channels().begin()->first);
   while (!view_.get_nodes().empty()) remove_node(view_.get_nodes().begin()->first);
@@ -287,7 +298,7 @@ void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
   if (!is_running) demand.kbps = demand.weight = 0;
   // An interrupted channel reserves no disk space, because its successor reserves it: on a full disk, old
   // entries expire as fast as new ones arrive.
-  if (channel.is_interrupted) demand.disk_bytes = 0;
+  if (channel.is_interrupted || channel.is_expired) demand.disk_bytes = 0;
 
   const auto reserve_capacity = [&](NodeId merger) -> MergerUsage& {
     MergerUsage& usage = node_statuses_[merger].usage;

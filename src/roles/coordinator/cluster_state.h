@@ -157,7 +157,8 @@ class ClusterState {
   bool has_had_channels() const { return next_channel_id_ != ChannelId{1}; }
 
   /// Replaces the directory by `snapshot`, as uncommitted changes. The blocks that were added or removed
-  /// since the election stay so; with `keeps_all_blocks`, no other block is removed either.
+  /// since the election, or by unverified edits that `snapshot` lacks, stay so. With `keeps_all_blocks`, no
+  /// other block is removed either.
   void restore_snapshot(const DirectoryUpdate& snapshot, bool keeps_all_blocks);
 
   bool has_changes() const {
@@ -191,7 +192,7 @@ class ClusterState {
   std::set<NodeId> changed_nodes_;
   std::set<ChannelId> changed_channels_;
   std::set<AccessBlock> changed_blocks_;
-  /// The arguments of set_blocked since the election.
+  /// The arguments of set_blocked since the election, and the edits that a restore has kept.
   std::set<AccessBlock> edited_blocks_;
   std::map<NodeId, NodeStatus> node_statuses_;
   std::map<ChannelId, ChannelStatus> channel_statuses_;

@@ -479,10 +479,9 @@ void PublisherConnection::end_stream(Error cause) {
 void PublisherConnection::check_leader() {
   const ChannelId channel = stream_->get_key().channel;
   const ChannelEntry* entry = context_.directory.find_channel(channel);
+  if (context_.directory.is_channel_removed(channel)) return handle_channel_removal(channel);
   if (entry != nullptr && (entry->is_interrupted || entry->has_lost_majority))
     return leave_incarnation(channel);
-  if (entry == nullptr && context_.directory.is_channel_removed(channel))
-    return handle_channel_removal(channel);
   // A request that cannot take the channel over must not start its successor either.
   if (conflict_) {
     const Link* link = context_.leaders.find_leader_link(channel);

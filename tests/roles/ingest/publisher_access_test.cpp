@@ -137,8 +137,12 @@ TEST_F(CreatedChannelTest, PublishersEndKeepsAllSettingsButAPipelineWithoutPriva
   entry.state = ChannelState::ended;
   for (const ChannelId lost : {ChannelId::none, entry.id})
     EXPECT_EQ(get_authorized_settings(lost), (ChannelSettings{"media", {"it"}, 7s}));
+  for (TrackConfig& track : entry.config->tracks) track.stage.privacy = track.source == Source::audio;
+  EXPECT_EQ(get_authorized_settings().pipeline, "media");
   entry.config->tracks[video_track].stage.privacy = true;
   EXPECT_EQ(get_authorized_settings(), (ChannelSettings{"studio", {"it"}, 7s}));
+  entry.is_privacy_exemption = true;
+  EXPECT_EQ(get_authorized_settings().pipeline, "media");
 }
 
 TEST_F(CreatedChannelTest, DelayThatAnEarlierReleaseStoredOutlastsThePublishersEnd) {

@@ -30,6 +30,17 @@ Error make_operator_end_error() {
   return {.code = ErrorCode::channel_ended, .message = "an operator has ended this broadcast"};
 }
 
+/// `channel` must have ended.
+bool awaits_publisher(const ClusterState& state, const ChannelEntry& channel) {
+  return state.now() - state.get_status(channel.id).state_time < publisher_timeout &&
+         state.get_view().find_channel_by_name(channel.name) == &channel;
+}
+
+bool keeps_operator_settings(const ClusterState& state, const ChannelEntry& channel) {
+  return awaits_publisher(state, channel) && channel.config &&
+         get_operator_settings(&channel, channel.config->request.format) != OperatorSettings{};
+}
+
 }  // namespace
 
 ChannelLifecycle::ChannelLifecycle(ClusterState& state, CoordinatorCounters& counters)
@@ -231,16 +242,12 @@ void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
       }
     } else if (channel.state == ChannelState::ended) {
       const Duration retention = channel.config ? channel.config->retention : state_.get_policy().retention;
-      // The entry keeps the timeline and the viewers of an interrupted broadcast, and the operator's
-      // settings, until the publisher returns.
-      const bool awaits_publisher =
-          state_.get_view().find_channel_by_name(channel.name) == &channel &&
-          (channel.is_interrupted ||
-           (channel.config &&
-            get_operator_settings(&channel, channel.config->request.format) != OperatorSettings{}));
+      // The entry keeps the timeline and the viewers of an interrupted broadcast until the publisher returns.
+      const bool keeps_timeline = channel.is_interrupted && awaits_publisher(state_, channel);
       Duration& unavailable_time = state_.get_status(id).unavailable_time;
       if (last_copies_.is_output_unavailable(channel)) unavailable_time += elapsed;
-      if (age - unavailable_time >= retention && (!awaits_publisher || age >= publisher_timeout))
+      if (channel.is_expired ? !keeps_operator_settings(state_, channel)
+                             : age - unavailable_time >= retention && !keeps_timeline)
         expired.push_back(id);
     }
     if (channel.last_copy != NodeId::none || channel.is_log_lost || is_lost(channel.replicas.front()))
@@ -254,8 +261,14 @@ void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
 }
 
 void ChannelLifecycle::remove_expired_channel(ChannelId id) {
-  const ChannelEntry expired = *state_.get_view().find_channel(id);
-  state_.remove_channel(id);
+  ChannelEntry expired = *state_.get_view().find_channel(id);
+  if (keeps_operator_settings(state_, *state_.get_view().find_channel(id))) {
+    expired.is_expired = expired.is_log_lost = true;
+    expired.last_copy = NodeId::none;
+    state_.put_channel(expired);
+  } else {
+    state_.remove_channel(id);
+  }
   if (expired.is_interrupted) return;
   // The broadcast has ended, so the viewers of a predecessor that remains must not wait for a continuation.
   const auto& channels = state_.get_view().get_channels();

@@ -29,7 +29,7 @@ class ChannelLifecycle {
   AdminReply end_channel(const std::string& name);
   /// Ends a live channel, whose publisher gets `reason` with capacity_exhausted.
   void shed_channel(ChannelId id, const std::string& reason);
-  /// `id` must have ended.
+  /// `id` must have ended. Its entry stays, without a log, while it keeps the settings of `channel create`.
   void remove_expired_channel(ChannelId id);
   /// Withdraws overdue starts and removes expired channels. `is_link_state_known` is false while nodes are
   /// still reconnecting to this coordinator.

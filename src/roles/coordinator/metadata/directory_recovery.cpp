@@ -14,8 +14,6 @@ uint64_t compute_next_version(uint64_t number, bool is_verified) {
   return is_verified ? (number / verified_version_step + 1) * verified_version_step : number + 1;
 }
 
-bool is_verified_version(uint64_t number) { return number % verified_version_step == 0; }
-
 AccessBlock make_superseded_cluster_block(uint64_t cluster_id) {
   return {BlockKind::superseded_cluster, std::to_string(cluster_id)};
 }
@@ -49,6 +47,9 @@ void DirectoryRecovery::add_view(const NodeEntry& node, DirectoryUpdate snapshot
 std::optional<DirectoryUpdate> DirectoryRecovery::take_snapshot() {
   if (!newest_) return std::nullopt;
   for (ChannelEntry& channel : newest_->channels) configs_.update_entry(channel);
+  // An epoch makes the restore drop blocks, so only a merger's counts.
+  std::erase_if(newest_->blocks,
+                [](const AccessBlock& block) { return block.kind == BlockKind::edit_epoch; });
   newest_->blocks.insert(newest_->blocks.end(), merger_blocks_.begin(), merger_blocks_.end());
   return std::exchange(newest_, std::nullopt);
 }

@@ -79,4 +79,20 @@ bool blurs_faces(const PipelineConfig& pipeline) {
          (has_kind(get_face_blur_config().kind) || (has_kind("detect_faces") && has_kind("render")));
 }
 
+bool lacks_video_privacy(const std::vector<PipelineConfig>& pipelines, const std::string& name,
+                         const std::string& required_name) {
+  const auto pipeline = std::ranges::find(pipelines, name, &PipelineConfig::name);
+  const auto required = std::ranges::find(pipelines, required_name, &PipelineConfig::name);
+  if (pipeline == pipelines.end()) return true;
+  if (required == pipelines.end() || blurs_faces(*required)) return !blurs_faces(*pipeline);
+  // The parameters of a user's stage select its program.
+  return std::ranges::any_of(required->stages, [&](const PipelineStage& expected) {
+    return expected.source == Source::video && is_private(*required, expected) &&
+           std::ranges::none_of(pipeline->stages, [&](const PipelineStage& stage) {
+             return stage.source == Source::video && stage.config.kind == expected.config.kind &&
+                    stage.config.parameters == expected.config.parameters;
+           });
+  });
+}
+
 }  // namespace tracksplit

@@ -26,5 +26,9 @@ void add_default_original_output(PipelineConfig& pipeline);
 
 /// The video stage is the bundled blur, and its fallback is withheld.
 bool blurs_faces(const PipelineConfig& pipeline);
+/// Whether the pipeline `name` lacks the private video stages of `required_name`, or the bundled blur if that
+/// is empty.
+bool lacks_video_privacy(const std::vector<PipelineConfig>& pipelines, const std::string& name,
+                         const std::string& required_name);
 
 }  // namespace tracksplit

@@ -1,3 +1,5 @@
+#include "adapters/directory/control_link.h"
+#include "adapters/directory/operator_settings.h"
 #include "base/core/channel_settings.h"
 #include "roles/coordinator/control_plane_fixture.h"
 
@@ -95,6 +97,62 @@ TEST_F(BroadcastConfigTest, OperatorsSettingsOutlastStreamsUntilTheOperatorEndsT
   EXPECT_EQ(config.request.playout_delay, 0s);
   EXPECT_FALSE(config.is_created_by_operator);
   EXPECT_EQ(config.operator_settings, ChannelSettings{});
+}
+
+TEST_F(BroadcastConfigTest, OperatorsSettingsDoNotProlongTheRetention) {
+  policy_.retention = 5s;
+  start_cluster(3);
+  const TestNode& edge = add_node({.role = Role::edge});
+  ChannelRequest created = request;
+  const ChannelSettings settings{"synthetic", {"it"}, 1s};
+  set_requested_settings(created, settings);
+  ASSERT_EQ(execute_request({AdminAction::create_channel, "news", created}), AdminOutcome::ok);
+  const ChannelId first = get_latest_id();
+  end_stream();
+  EXPECT_FALSE(mergers_[0]->directory->is_channel_removed(first));
+  simulation_.run_for(10s);
+  for (const TestNode& node : nodes_) {
+    if (!is_processor(node.entry.role)) {
+      EXPECT_TRUE(node.directory->is_channel_removed(first));
+    }
+  }
+  EXPECT_EQ(edge.directory->find_channel(first), nullptr);
+  EXPECT_EQ(mergers_[0]->directory->find_channel(first), nullptr);
+  restart_coordinators();
+  EXPECT_EQ(get_effective_settings(open_config()), settings);
+  end_stream();
+  simulation_.run_for(publisher_timeout + 1s);
+  EXPECT_TRUE(get_view().get_channels().empty());
+}
+
+TEST_F(BroadcastConfigTest, OnlyAPipelineWithThePrivacyOfThePublishPipelineOutlastsItsBroadcast) {
+  PipelineConfig pipeline = policy_.pipelines.front();
+  pipeline.format = request.format = MediaFormat::h264_aac;
+  for (PipelineStage& stage : pipeline.stages) stage.config.privacy = stage.source == Source::video;
+  policy_.pipelines.clear();
+  for (const char* name : {"default", "studio", "overlay"})
+    policy_.pipelines.emplace_back(pipeline).name = name;
+  policy_.pipelines.back().stages.front().config.parameters = "{}";
+  policy_.publish_pipeline = "default";
+  start_cluster(3);
+  for (const auto& [name, expected] : {std::pair("studio", "studio"), std::pair("overlay", "")}) {
+    request.pipeline = name;
+    ASSERT_EQ(execute_request({AdminAction::create_channel, "news", request}), AdminOutcome::ok);
+    end_stream();
+    EXPECT_EQ(
+        get_operator_settings(get_view().find_channel_by_name("news"), request.format).settings.pipeline,
+        expected);
+  }
+}
+
+TEST(VideoPrivacyTest, PipelineWithoutTheBundledBlurLacksIt) {
+  std::vector pipelines(2, make_media_pipeline());
+  pipelines[1].name = "sports";
+  for (const bool has_blur : {true, false}) {
+    if (!has_blur) pipelines[1].stages.front().config.kind = "untranslated";
+    for (const char* required_name : {"media", ""})
+      EXPECT_EQ(lacks_video_privacy(pipelines, "sports", required_name), !has_blur);
+  }
 }
 
 TEST_F(BroadcastConfigTest, RepeatedCreateReachesTheLeader) {

@@ -128,6 +128,80 @@ TEST_F(RestoreTest, RevocationOfAnEarlierCoordinatorSurvivesTheRestore) {
   }
 }
 
+TEST_F(RestoreTest, BackupWithoutMergersUndoesNoAllow) {
+  execute_command(AdminAction::stop_channel, "channel-0");
+  partition_nodes_from_coordinators();
+  simulation_.run_for(5s);
+  execute_command(AdminAction::stop_channel, "channel-1");
+  execute_command(AdminAction::revoke_credential, "token");
+  const MemoryStoreState backup = store_state_;
+  heal_partitions();
+  execute_command(AdminAction::allow_credential, "token");
+  for (const char* name : {"channel-0", "channel-1"}) execute_command(AdminAction::allow_channel, name);
+  const std::array shows{start_channel("channel-0"), start_channel("channel-1")};
+  replace_store(backup);
+  heal_partitions();
+  for (const ChannelId show : shows) {
+    EXPECT_EQ(get_entry(show).state, ChannelState::live);
+    EXPECT_FALSE(get_view().is_blocked(BlockKind::channel, get_entry(show).name));
+  }
+  EXPECT_FALSE(is_revoked("token"));
+  for (const AccessBlock& block : get_view().get_blocks()) EXPECT_EQ(block.kind, BlockKind::edit_epoch);
+}
+
+TEST_F(RestoreTest, EditsOfAnEarlierCoordinatorOverrideOnlyTheirOwnBlocks) {
+  for (const char* id : {"allowed-before", "allowed-after", "revoked-again"})
+    execute_command(AdminAction::revoke_credential, id);
+  const MemoryStoreState backup = store_state_;
+  for (const char* id : {"allowed-before", "revoked-again"})
+    execute_command(AdminAction::allow_credential, id);
+  partition_nodes_from_coordinators();
+  replace_store(backup);
+  simulation_.run_for(5s);
+  execute_command(AdminAction::allow_credential, "allowed-after");
+  execute_command(AdminAction::revoke_credential, "revoked-again");
+  replace_store(store_state_);
+  heal_partitions();
+  EXPECT_FALSE(is_revoked("allowed-before"));
+  EXPECT_FALSE(is_revoked("allowed-after"));
+  EXPECT_TRUE(is_revoked("revoked-again"));
+}
+
+TEST_F(RestoreTest, OnlyAMajorityOfRestartedMergersReplacesAnotherCluster) {
+  const uint64_t old_cluster_id = get_view().get_cluster_id();
+  TestNode& old_edge = add_node({.role = Role::edge});
+  wait_for_nodes();
+  simulation_.run_for(2s);
+  partition_nodes_from_coordinators();
+  replace_store({});
+  const TestNode& new_edge = add_node({.role = Role::edge});
+  simulation_.run_for(10s);
+  const uint64_t new_cluster_id = new_edge.directory->get_cluster_id();
+  ASSERT_NE(new_cluster_id, 0);
+  ASSERT_NE(new_cluster_id, old_cluster_id);
+
+  // Each node fetches the old view from a merger, as after a restart with other coordinator addresses.
+  std::set<const TestNode*> moved_nodes{&new_edge};
+  const auto move_node = [&](TestNode& node) {
+    restart_node(node);
+    moved_nodes.insert(&node);
+    simulation_.get_network().heal_partitions();
+    for (TestCoordinator& coordinator : coordinators_) {
+      for (TestNode& other : nodes_) {
+        if (!moved_nodes.contains(&other)) simulation_.get_network().partition(coordinator.host, other.host);
+      }
+    }
+    simulation_.run_for(15s);
+    EXPECT_EQ(node.directory->get_cluster_id(), old_cluster_id);
+  };
+  for (TestNode* node : {&old_edge, mergers_[0], mergers_[1], mergers_[2]}) {
+    move_node(*node);
+    ASSERT_EQ(new_edge.directory->get_cluster_id(), new_cluster_id);
+  }
+  move_node(*mergers_[3]);
+  EXPECT_EQ(new_edge.directory->get_cluster_id(), old_cluster_id);
+}
+
 TEST_F(RestoreTest, NewNodesThatRegisterFirstJoinTheRestoredCluster) {
   const uint64_t cluster_id = get_view().get_cluster_id();
   partition_nodes_from_coordinators();
