@@ -5,3 +5,15 @@ foreach(path IN LISTS case_paths)
   set_tests_properties(known_issue.${name} PROPERTIES LABELS "fault_scenario;known_issue" PROCESSORS 4
                                                       PROCESSOR_AFFINITY ON SKIP_RETURN_CODE 77 TIMEOUT 600)
 endforeach()
+
+# Further arguments go to the simulator.
+function(add_known_seeds_test profile expected_kinds)
+  add_test(NAME known_issue.simulated_${profile}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_seeds.sh $<TARGET_FILE:simulate> ${expected_kinds}
+                   --profile ${profile} --jobs 8 ${ARGN})
+  set_tests_properties(known_issue.simulated_${profile} PROPERTIES LABELS "fault_scenario;known_issue" PROCESSORS 8
+                                                                   SKIP_RETURN_CODE 77 TIMEOUT 900)
+endfunction()
+
+add_known_seeds_test(shortages "stall|needless_suspension|wrong_survivor" --first-seed 70001 --seed-count 100)
+add_known_seeds_test(double_failures "stall" --first-seed 1001 --seed-count 200)
