@@ -307,10 +307,11 @@ void ChannelWorkload::check_playout_delay(const Unit& unit) {
 void ChannelWorkload::handle_viewer_end(ViewerRecord& record, const std::optional<Error>& error) {
   record.is_finished = true;
   if (!error) return;
-  record.has_expired = (error->code == ErrorCode::cursor_expired &&
-                        (may_have_expired(record.cursor_time) || is_end_lost(record.history.incarnation) ||
-                         is_bundle_lost(record.viewer->get_cursor().value_or(Cursor{})))) ||
-                       (error->code == ErrorCode::unknown_channel && may_channel_be_removed());
+  const Cursor cursor = record.viewer->get_cursor().value_or(Cursor{});
+  record.has_expired =
+      (error->code == ErrorCode::cursor_expired &&
+       (may_have_expired(record.cursor_time) || is_end_lost(cursor) || is_bundle_lost(cursor))) ||
+      (error->code == ErrorCode::unknown_channel && may_channel_be_removed());
   if (record.has_expired) return;
   violations_.add("viewer_failed", "name={} channel={} is_pinned={} code={} message={}",
                   options_.request.name, to_integer(record.history.incarnation), record.is_pinned,
@@ -333,18 +334,27 @@ bool ChannelWorkload::is_bundle_lost(const Cursor& cursor) const {
          std::ranges::none_of(cluster_.get_nodes(), can_replay);
 }
 
-bool ChannelWorkload::is_end_lost(ChannelId incarnation) const {
-  return std::ranges::any_of(cluster_.get_nodes(), [&](const SimulatedNode& merger) {
-    const ChannelEntry* entry = merger.process && merger.process->directory
-                                    ? merger.process->directory->find_channel(incarnation)
-                                    : nullptr;
-    if (entry == nullptr || entry->last_copy != merger.data.id || !entry->has_lost_majority) return false;
-    return std::ranges::none_of(cluster_.get_nodes(), [&](const SimulatedNode& node) {
-      const auto found = node.data.disk.replicas.find(incarnation);
-      return found != node.data.disk.replicas.end() &&
-             found->second.get_last_entry() >= EntryId{entry->final_term, entry->final_index};
+bool ChannelWorkload::is_end_lost(const Cursor& cursor) const {
+  const auto has_more = [&](const SimulatedNode& node, const ChannelEntry& channel) {
+    const auto found = node.data.disk.replicas.find(channel.id);
+    if (found == node.data.disk.replicas.end()) return false;
+    // A copy may not know that its latest checkpoint is committed.
+    const auto later_count = std::ranges::count_if(found->second.entries, [&](const LogEntry& entry) {
+      const auto* checkpoint = std::get_if<CheckpointRecord>(&entry.record);
+      return checkpoint != nullptr && checkpoint->next_bundle > cursor.next_bundle;
     });
-  });
+    return later_count > 1 ||
+           found->second.get_last_entry() >= EntryId{channel.final_term, channel.final_index};
+  };
+  return cluster_.count_wiped_replicas(cursor.incarnation) >= 2 &&
+         std::ranges::any_of(cluster_.get_nodes(), [&](const SimulatedNode& observer) {
+           const ChannelEntry* entry = observer.process && observer.process->directory
+                                           ? observer.process->directory->find_channel(cursor.incarnation)
+                                           : nullptr;
+           return entry != nullptr && entry->has_lost_majority &&
+                  std::ranges::none_of(cluster_.get_nodes(),
+                                       [&](const SimulatedNode& node) { return has_more(node, *entry); });
+         });
 }
 
 bool ChannelWorkload::may_have_expired(Duration start_time) const {

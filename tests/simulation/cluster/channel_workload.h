@@ -105,8 +105,8 @@ class ChannelWorkload {
   void handle_viewer_end(ViewerRecord& record, const std::optional<Error>& error);
   /// Every disk that held the bundle was wiped before a new member had fetched it.
   bool is_bundle_lost(const Cursor& cursor) const;
-  /// No disk has the entry at which the last copy of `incarnation` ended, and one still serves the start.
-  bool is_end_lost(ChannelId incarnation) const;
+  /// Two disks were wiped, none has the log's final entry, and `cursor` is at the end of what they have.
+  bool is_end_lost(const Cursor& cursor) const;
   /// True if the retention time has passed since `start_time` on the fastest clock of the cluster.
   bool may_have_expired(Duration start_time) const;
   bool may_channel_be_removed() const { return stream_end_time_ && may_have_expired(*stream_end_time_); }
