@@ -154,9 +154,10 @@ TEST(LocalTest, PassesAConfigurationFromAPipeAndAStageDirectoryToTheNodes) {
     Command inspect({"channel", "inspect", "talk", "--coordinators", cluster.get_cell("coordinator-0", 2)});
     inspect.wait_for_exit();
     diagnosis = inspect.get_output();
-    return diagnosis.find("no program tracksplit-stage-absent in [/usr/bin,") != std::string::npos;
+    return diagnosis.find("track audio is in fallback: its stage failed; its last lease") !=
+           std::string::npos;
   })) << diagnosis;
-  EXPECT_THAT(diagnosis, testing::HasSubstr("no audio processor could take it"));
+  EXPECT_THAT(diagnosis, testing::HasSubstr("no program tracksplit-stage-absent in [/usr/bin,"));
 }
 
 }  // namespace
