@@ -7,3 +7,4 @@
   A lowest offset at the edge was rejected, because it releases bundles early after a publisher's pause.
 - **Cost:** On a delayed channel, each gap of over 500 ms, a publisher's too, makes an edge fetch about 500 ms of bundles twice, and those of its own pause.
 - **Test:** `PlayoutDelayTest.PauseOfAnEdgeDoesNotRepeatAfterTheDelay`.
+- **Still open:** The simulated test passes, but the case on real processes still showed a second gap of 3.0 s, within four pauses. That is not traced.
