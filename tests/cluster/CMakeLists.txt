@@ -51,6 +51,9 @@ add_scenario_test(translation_failure 12 fault_scenario)
 # These saturate their processors or use most of the cores that they declare, so a neighbor would make them miss the
 # promise to resume within 2 s.
 set_tests_properties(scenario.smoke scenario.cpu_bound scenario.overload scenario.rebalance PROPERTIES RUN_SERIAL ON)
+# Their quotas of CPU time must carry the first channels. On a virtual machine, neighbors multiply the CPU time that
+# each wake-up costs.
+set_tests_properties(scenario.starved_ingests scenario.starved_mergers PROPERTIES RUN_SERIAL ON)
 # It allocates over 20 GB, which can saturate the disk that its neighbors share.
 set_tests_properties(scenario.merger_churn PROPERTIES RUN_SERIAL ON)
 
