@@ -253,6 +253,7 @@ void PublisherConnection::handle_message(const InputProgress& message) {
     if (const auto earlier = context_.rates_by_channel.find(message.stream.channel);
         earlier != context_.rates_by_channel.end())
       rates_.continue_from(earlier->second);
+    rates_.set_session(request_.session.id);
     references_ = context_.references.get_references(request_.channel.name, message.stream.channel,
                                                      request_.session.id);
     send(PublishAccepted{message.stream.channel, progress});

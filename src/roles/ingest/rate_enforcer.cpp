@@ -34,13 +34,23 @@ void RateEnforcer::Meter::add_cost(Duration cost, Duration source_step) {
   if (cost_sum <= source_time * tolerance_percent / 100) *this = {};
 }
 
-std::optional<double> RateEnforcer::Meter::find_excess_factor(Duration max_burst) const {
+std::optional<double> RateEnforcer::Meter::find_excess_factor(Duration max_burst, bool is_confirmed) const {
   const Duration excess = cost_sum - source_time * tolerance_percent / 100;
   // The rate is measured over at least this time, so that one large keyframe does not count as a high rate.
   // Before that, only an excess above max_backlog counts.
   const Duration min_measurement_time = max_burst / 2;
-  if (excess <= (source_time < min_measurement_time ? max_backlog : max_burst)) return std::nullopt;
+  if (excess <= (source_time < min_measurement_time && !is_confirmed ? max_backlog : max_burst))
+    return std::nullopt;
   return std::chrono::duration<double>(cost_sum) / std::max(source_time, min_measurement_time);
+}
+
+void RateEnforcer::MeterPair::add_cost(Duration cost, Duration source_step) {
+  session.add_cost(cost, source_step);
+  channel.add_cost(cost, source_step);
+}
+
+std::optional<double> RateEnforcer::MeterPair::find_excess_factor(Duration max_burst) const {
+  return session.find_excess_factor(max_burst, channel.find_excess_factor(max_burst).has_value());
 }
 
 void RateEnforcer::set_reserved_rates(const PerSource<SourceRate>& reserved) {
@@ -57,6 +67,11 @@ void RateEnforcer::continue_from(const RateEnforcer& earlier) {
   *this = earlier;
   // The source time in between may have gone through another ingest, so it earns no credit.
   for (const Source source : all_sources) meters_[source].last_timestamp.reset();
+}
+
+void RateEnforcer::set_session(uint64_t session_id) {
+  if (std::exchange(session_id_, session_id) == session_id) return;
+  for (const Source source : all_sources) meters_[source].units.session = meters_[source].bytes.session = {};
 }
 
 void RateEnforcer::add_unit(const Unit& unit, Instant now) {

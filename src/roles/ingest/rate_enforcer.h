@@ -10,6 +10,8 @@ class RateEnforcer {
   void set_reserved_rates(const PerSource<SourceRate>& reserved);
   /// Continues the measurement of an `earlier` connection to the same channel.
   void continue_from(const RateEnforcer& earlier);
+  /// A session is not charged for the units of another one.
+  void set_session(uint64_t session_id);
   void add_unit(const Unit& unit, Instant now);
 
   /// Returns the rates that the channel needs if, by its timestamps, it has exceeded the reserved ones. They
@@ -26,20 +28,30 @@ class RateEnforcer {
   struct Meter {
     void add_cost(Duration cost, Duration source_step);
     /// Returns the rate as a multiple of the reserved one, if the bucket holds over `max_burst`.
-    std::optional<double> find_excess_factor(Duration max_burst) const;
+    /// `is_confirmed` means that a short measurement suffices.
+    std::optional<double> find_excess_factor(Duration max_burst, bool is_confirmed = false) const;
 
     /// Both since the bucket was last empty.
     Duration cost_sum{};
     Duration source_time{};
   };
+  /// Earlier sessions only confirm the current one's own excess, so that short sessions do not escape.
+  struct MeterPair {
+    void add_cost(Duration cost, Duration source_step);
+    std::optional<double> find_excess_factor(Duration max_burst) const;
+
+    Meter session;
+    Meter channel;
+  };
   struct SourceMeters {
     std::optional<SourceTime> last_timestamp;
-    Meter units;
-    Meter bytes;
+    MeterPair units;
+    MeterPair bytes;
   };
 
   Duration compute_throttle_time(size_t size) const;
 
+  uint64_t session_id_ = 0;
   PerSource<SourceRate> reserved_;
   PerSource<SourceMeters> meters_;
   Instant throttle_end_time_ = Instant::min();

@@ -16,7 +16,8 @@ constexpr Duration offset_resolution = 1ms;
 
 }  // namespace
 
-void ArrivalHistory::add_unit(const Unit& unit, Instant now) {
+std::optional<ArrivalHistory::Progress> ArrivalHistory::add_unit(const Unit& unit, Duration unit_interval,
+                                                                 Instant now) {
   const SourceTime timestamp = unit.timestamp;
   const Duration offset = now.time_since_epoch() - timestamp.time_since_epoch();
   if (std::exchange(has_new_session_, false) || ranges_.empty()) {
@@ -25,20 +26,27 @@ void ArrivalHistory::add_unit(const Unit& unit, Instant now) {
     if (!ranges_.empty()) ranges_.back().last = std::min(ranges_.back().last, timestamp - 1us);
     catch_up_.reset();
     last_duration_ = unit.get_duration();
-    return start_range(timestamp, offset, now);
+    start_range(timestamp, offset, now);
+    return std::nullopt;
   }
   // A unit that is sent again keeps its first arrival.
-  if (timestamp <= ranges_.back().last) return;
+  if (timestamp <= ranges_.back().last) return std::nullopt;
 
-  const Duration gap = timestamp - ranges_.back().last - std::exchange(last_duration_, unit.get_duration());
-  if (!is_catching_up(now) || (gap > max_catch_up_gap && offset < ranges_.back().offset - jitter_tolerance))
-    catch_up_.reset();
-  if (catch_up_) lower_provisional_ranges(offset, now);
+  const Duration gap = timestamp - ranges_.back().last -
+                       std::max(std::exchange(last_duration_, unit.get_duration()), unit_interval);
+  if (!is_catching_up(now)) catch_up_.reset();
+  std::optional<Progress> progress;
+  if (catch_up_) {
+    catch_up_->has_gap |= gap > max_catch_up_gap && offset < ranges_.back().offset - jitter_tolerance;
+    if (!catch_up_->has_gap) {
+      progress = {catch_up_->max_offset - offset, offset - catch_up_->min_offset};
+      lower_provisional_ranges(offset, now);
+    }
+  }
 
   const Duration lateness = offset - ranges_.back().offset;
   window_offset_ = std::min(window_offset_, offset);
-  if (lateness > jitter_tolerance && !catch_up_)
-    catch_up_ = {timestamp, ranges_.back().offset, offset, now + catch_up_timeout};
+  if (lateness > jitter_tolerance) record_late_unit(timestamp, offset, now);
   if (lateness > jitter_tolerance || lateness < -offset_resolution) {
     start_range(timestamp, offset, now);
   } else if (now - window_start_ >= drift_window) {
@@ -47,10 +55,29 @@ void ArrivalHistory::add_unit(const Unit& unit, Instant now) {
   } else {
     ranges_.back().last = timestamp;
   }
+  return progress;
+}
+
+void ArrivalHistory::follow_progress(const Progress& progress, Instant now) {
+  if (!is_catching_up(now) || progress.gain <= jitter_tolerance) return;
+  lower_provisional_ranges(
+      std::max(catch_up_->max_offset - progress.gain, catch_up_->min_offset + progress.remaining_lateness),
+      now);
+}
+
+void ArrivalHistory::record_late_unit(SourceTime timestamp, Duration offset, Instant now) {
+  if (!catch_up_) catch_up_ = {timestamp, ranges_.back().offset, offset, now + catch_up_timeout, offset};
+  if (offset <= catch_up_->max_offset) return;
+  catch_up_->max_offset = offset;
+  // On a congested link, the lateness grows before the units catch up.
+  if (max_advance_ && offset - catch_up_->min_offset <= *max_advance_) {
+    catch_up_->progress_offset = offset;
+    catch_up_->deadline = now + catch_up_timeout;
+  }
 }
 
 void ArrivalHistory::start_range(SourceTime timestamp, Duration offset, Instant now) {
-  ranges_.push_back({timestamp, timestamp, offset});
+  ranges_.push_back({timestamp, timestamp, offset, max_advance_ ? offset - *max_advance_ : Duration::min()});
   window_offset_ = offset;
   window_start_ = now;
 }
@@ -59,7 +86,7 @@ void ArrivalHistory::lower_provisional_ranges(Duration offset, Instant now) {
   const bool has_caught_up = offset <= catch_up_->min_offset + jitter_tolerance;
   if (has_caught_up) offset = catch_up_->min_offset;
   for (auto range = ranges_.rbegin(); range != ranges_.rend() && range->start >= catch_up_->start; ++range)
-    range->offset = std::min(range->offset, offset);
+    range->offset = std::clamp(offset, range->min_offset, range->offset);
   if (has_caught_up) {
     catch_up_.reset();
   } else if (offset <= catch_up_->progress_offset - min_catch_up_progress) {
@@ -83,7 +110,8 @@ std::optional<Instant> ArrivalHistory::find_arrival_time(SourceTime timestamp, I
   std::optional<Instant> result;
   for (auto range = std::ranges::lower_bound(ranges_, timestamp - max_skew, {}, &Range::last);
        range != ranges_.end() && range->start <= timestamp + max_skew; ++range) {
-    const bool is_lowered = assumes_catch_up && is_catching_up(now) && range->start >= catch_up_->start;
+    const bool is_lowered =
+        assumes_catch_up && is_catching_up(now) && !catch_up_->has_gap && range->start >= catch_up_->start;
     const Instant time(timestamp.time_since_epoch() + (is_lowered ? catch_up_->min_offset : range->offset));
     result = std::max(result.value_or(time), time);
   }

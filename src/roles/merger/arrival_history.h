@@ -12,13 +12,27 @@ namespace tracksplit {
 ///
 /// A late unit follows either a pause of the publisher or a stall on its way. Its range starts with the
 /// offset of its actual arrival, and is provisional while the following units catch up. They can lower its
-/// offset to the one before the stall, and no further.
+/// offset to the one before the stall, and no further. A gap in the timestamps lowers the offset without any
+/// catching up, so only the other source can show a stall after that.
 class ArrivalHistory {
  public:
   /// A unit that is less late than this counts as on time.
   static constexpr Duration jitter_tolerance = 100ms;
 
-  void add_unit(const Unit& unit, Instant now);
+  /// How far the units of a source have caught up.
+  struct Progress {
+    Duration gain{};
+    Duration remaining_lateness{};
+  };
+
+  /// No unit counts as over `max_advance` earlier than its actual arrival. Without that limit, a catch-up
+  /// ends at its first timeout even if the lateness still grows.
+  explicit ArrivalHistory(std::optional<Duration> max_advance = {}) : max_advance_(max_advance) {}
+
+  /// `unit_interval` is the declared one. Returns a value if `unit` is part of a catch-up.
+  std::optional<Progress> add_unit(const Unit& unit, Duration unit_interval, Instant now);
+  /// The other source has made `progress`, and a stall delays both.
+  void follow_progress(const Progress& progress, Instant now);
   /// The timestamps of the next unit are unrelated to the earlier ones.
   void start_session() { has_new_session_ = true; }
   /// Removes the ranges that arrived before `time`, except for the last. Returns where they end.
@@ -36,6 +50,8 @@ class ArrivalHistory {
     /// The timestamp of its last unit.
     SourceTime last;
     Duration offset{};
+    /// The limit from `max_advance_`.
+    Duration min_offset{};
   };
   struct CatchUp {
     SourceTime start;
@@ -43,11 +59,15 @@ class ArrivalHistory {
     /// The offset at which `deadline` was last extended.
     Duration progress_offset{};
     Instant deadline;
+    Duration max_offset{};
+    bool has_gap = false;
   };
 
+  void record_late_unit(SourceTime timestamp, Duration offset, Instant now);
   void start_range(SourceTime timestamp, Duration offset, Instant now);
   void lower_provisional_ranges(Duration offset, Instant now);
 
+  std::optional<Duration> max_advance_;
   std::deque<Range> ranges_;
   std::optional<CatchUp> catch_up_;
   bool has_new_session_ = false;

@@ -10,6 +10,13 @@ namespace {
 
 constexpr BundleIndex any_bundle = std::numeric_limits<BundleIndex>::max();
 
+/// Returns the longest stall that `playout_delay` hides. A publisher can imitate a stall by pausing and then
+/// sending fast, so half of the delay remains for a moderator, unless it is too short for that anyway.
+std::optional<Duration> find_max_advance(Duration playout_delay) {
+  if (playout_delay == 0us) return std::nullopt;
+  return std::max<Duration>(playout_delay / 2, 2s);
+}
+
 std::optional<SourceTime> find_last_timestamp(const InputState& input) {
   return std::max(input.sources.video.last_timestamp, input.sources.audio.last_timestamp);
 }
@@ -57,9 +64,14 @@ void PlayoutClock::observe_record(const ChannelConfig& config, const Record& rec
   observe_old_record(record, now);
   const auto* logged = std::get_if<UnitRecord>(&record);
   if (logged == nullptr || logged->unit.has_flag(unit_flags::decode_only)) return;
-  if (histories_ == nullptr) histories_ = std::make_unique<PerSource<ArrivalHistory>>();
-  ArrivalHistory& history = (*histories_)[logged->unit.source];
-  history.add_unit(logged->unit, now);
+  if (histories_ == nullptr) {
+    const ArrivalHistory empty(find_max_advance(config.request.playout_delay));
+    histories_ = std::make_unique<PerSource<ArrivalHistory>>(empty, empty);
+  }
+  const Source source = logged->unit.source;
+  ArrivalHistory& history = (*histories_)[source];
+  if (const auto progress = history.add_unit(logged->unit, config.request.rates[source].unit_interval, now))
+    (source == Source::video ? histories_->audio : histories_->video).follow_progress(*progress, now);
   expired_until_ = std::max(expired_until_, history.remove_ranges_before(now - *max_delay_));
 }
 

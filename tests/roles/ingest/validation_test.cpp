@@ -79,6 +79,34 @@ TEST_F(IngestValidationTest, ExcessBytesAreMeasuredAcrossConnections) {
   expect_error(*client, ErrorCode::capacity_exhausted, "more than it reserved");
 }
 
+class SessionRateTest : public IngestValidationTest {
+ protected:
+  /// Closes the previous session. 80 frames are too few for a measurement.
+  RawClient& publish_session(uint64_t session_id, size_t frame_size, uint64_t frame_count) {
+    if (!clients.empty()) clients.back().connection.reset();
+    RawClient& client = connect_client();
+    client.connection->send(
+        PublishRequest{.channel = make_request(), .session = {.id = session_id, .attempt = 1}});
+    EXPECT_TRUE(simulation.run_until([&] { return client.progress.has_value(); }, 1s));
+    state.admission_refusal = {ErrorCode::capacity_exhausted, "merger disk exhausted", 5s};
+    for (uint64_t sequence = 0; !client.is_closed && sequence < frame_count; simulation.run_for(20ms))
+      client.connection->send(PublishUnit{make_unit(Source::video, sequence++, frame_size)});
+    return client;
+  }
+};
+
+TEST_F(SessionRateTest, NewSessionIsNotRefusedForTheExcessOfItsPredecessor) {
+  ASSERT_FALSE(publish_session(7, 1500, 80).is_closed);
+  const RawClient& client = publish_session(8, 100, 200);
+  EXPECT_FALSE(client.is_closed);
+  EXPECT_EQ(client.progress->next_sequence.video, 200);
+}
+
+TEST_F(SessionRateTest, ExcessBytesAreMeasuredAcrossSessions) {
+  ASSERT_FALSE(publish_session(7, 1500, 80).is_closed);
+  expect_error(publish_session(8, 1500, 80), ErrorCode::capacity_exhausted, "more than it reserved");
+}
+
 TEST_F(IngestValidationTest, TakeoverThatCannotPublishReplacesNobody) {
   open_channel("news");
   state.channels.at(ChannelId{1}).config.value().request.rates.audio = {};
