@@ -86,9 +86,12 @@ class Viewer::Impl {
 
   void handle_message(const BundlesSkipped& skipped) {
     const bool starts_salvage =
-        skipped.first_bundle < first_salvage_bundle && skipped.end_bundle >= first_live_salvage_bundle;
-    if (!(starts_salvage ? options_.accepts_salvage : options_.is_adaptive) || !connection_.is_accepted() ||
-        skipped.first_bundle != next_index_ || skipped.end_bundle < next_index_) {
+        skipped.first_bundle <= first_salvage_bundle && skipped.end_bundle > first_salvage_bundle;
+    const bool is_requested = starts_salvage
+                                  ? options_.accepts_salvage || skipped.first_bundle == first_salvage_bundle
+                                  : options_.is_adaptive;
+    if (!is_requested || !connection_.is_accepted() || skipped.first_bundle != next_index_ ||
+        skipped.end_bundle < next_index_) {
       return reject_server(fmt::format("received a skip from bundle={} to {} at bundle={}",
                                        skipped.first_bundle, skipped.end_bundle, next_index_));
     }

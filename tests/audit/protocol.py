@@ -139,6 +139,11 @@ class ChannelSuspension(NamedTuple):
     reason: str
 
 
+class BundlesSkipped(NamedTuple):
+    first_bundle: int
+    end_bundle: int
+
+
 class ChannelDescription(NamedTuple):
     language: str
     source_language: str
@@ -165,7 +170,8 @@ class VideoFiller(NamedTuple):
 ClientMessage = PublishRequest | WatchRequest | Unit | EndOfStream | bytes
 ServerMessage = (Error | Progress | WatchAccepted | Bundle | EndOfStream | SalvageAvailable | SwitchServer
                  | ServerBusy | ChannelSuspension | ChannelDescription | OutputDelays | TrackHeader
-                 | VideoFiller)
+                 | VideoFiller
+                 | BundlesSkipped)
 
 
 @cache
@@ -287,6 +293,8 @@ def decode_message(frame: bytes) -> ServerMessage | None:
             message = EndOfStream()
         case 1, 24:
             message = SalvageAvailable()
+        case 1, 26:
+            message = BundlesSkipped(*reader.read_fields("<QQ"))
         case 1, 30:
             message = ChannelDescription(
                 reader.read_string(), reader.read_string(),

@@ -28,4 +28,22 @@ struct LiveSalvageId {
   }
 };
 
+/// A log that may still continue has another salvage at each outage. Its indexes therefore encode the log's
+/// last entry, and lie between those of the final salvage and of the live ones.
+struct ProvisionalSalvageId {
+  static constexpr BundleIndex first_bundle = first_salvage_bundle + first_salvage_bundle / 4;
+  static constexpr uint64_t term_modulus = uint64_t{1} << 6U;
+  static constexpr uint64_t index_modulus = uint64_t{1} << 23U;
+  static constexpr uint64_t max_bundle_count = uint64_t{1} << 17U;
+  static_assert(first_bundle + term_modulus * index_modulus * max_bundle_count == first_live_salvage_bundle);
+
+  uint64_t last_term = 0;
+  uint64_t last_index = 0;
+
+  BundleIndex get_first_bundle() const {
+    return first_bundle +
+           (last_term % term_modulus * index_modulus + last_index % index_modulus) * max_bundle_count;
+  }
+};
+
 }  // namespace tracksplit

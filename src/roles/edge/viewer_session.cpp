@@ -251,6 +251,12 @@ bool ViewerSession::read_feed() {
     if (*next_bundle_ < cache->get_received_end(output_index_)) return false;
     writer_.announce_suspension(*feed_, output_index_);
     if ((status.has_only_salvage || feed_->has_salvage()) && move_to_salvage()) return true;
+    if (*next_bundle_ == first_salvage_bundle && feed_->get_live_salvage_start() != 0) {
+      // The log may continue, so its salvage has indexes of its own.
+      next_bundle_ = feed_->get_live_salvage_start();
+      writer_.send_message(BundlesSkipped{first_salvage_bundle, *next_bundle_});
+      return true;
+    }
     if (feed_->is_ended()) {
       if (find_successor() != nullptr) return move_to_successor();
       if (feed_->is_interrupted() && may_continue()) return false;

@@ -2,6 +2,7 @@
 
 #include "adapters/directory/orphans.h"
 #include "channel/merge/salvage.h"
+#include "protocol/peer/live_salvage.h"
 
 namespace tracksplit {
 namespace {
@@ -51,8 +52,13 @@ bool LastCopyReader::publish(const ChannelEntry& entry) {
     }
     std::vector<Unit> units = std::exchange(frames_, {}).list_last_frames();
     std::ranges::move(std::exchange(packets_, {}), std::back_inserter(units));
-    salvage_ = build_salvage(log_.get_config(), units);
+    const EntryId last = log_.get_last_entry();
+    const BundleIndex start =
+        ProvisionalSalvageId{to_integer(last.term), to_integer(last.index)}.get_first_bundle();
+    salvage_ = {build_salvage(log_.get_config(), units), build_salvage(log_.get_config(), units, start),
+                start};
   }
+  salvage_->is_provisional = entry.state == ChannelState::live && is_last_copy_provisional(entry);
   const EndRelease end{entry.is_interrupted && !has_stream_end_};
   outputs_.set_truncated(is_partial_copy(entry, last_entry_.term, last_entry_.index) && !has_stream_end_);
   outputs_.publish_read_only(&*salvage_, entry.has_lost_majority ? std::optional(end) : std::nullopt);

@@ -34,7 +34,7 @@ class LastCopyReader {
   bool has_stream_end_ = false;
   FrameLoader frames_;
   std::vector<Unit> packets_;
-  std::optional<std::vector<Release>> salvage_;
+  std::optional<Salvage> salvage_;
   Lifetime lifetime_;
 };
 

@@ -167,16 +167,13 @@ void OutputStreams::announce_suspension(const std::string& reason) {
   }
 }
 
-void OutputStreams::publish_read_only(const std::vector<Release>* salvage, std::optional<EndRelease> end) {
+void OutputStreams::publish_read_only(const Salvage* salvage, std::optional<EndRelease> end) {
   for (Subscription& subscription : subscriptions_) {
     if (subscription.next_video >= first_live_salvage_bundle) {
       send_live_salvage(subscription,
                         {.is_interrupted = !end || end->is_interrupted, .has_salvage = end.has_value()});
     } else if (subscription.next_video >= first_salvage_bundle) {
-      if (salvage == nullptr) continue;
-      accept(subscription);
-      for (const Release& release : *salvage) send(subscription, release);
-      send_end(subscription, {});
+      if (salvage != nullptr) send_salvage(subscription, *salvage);
     } else if (end && subscription.is_start_optional && !subscription.is_accepted &&
                !log_.is_history_pending() &&
                !log_.find_checkpoint(first_salvage_bundle, log_.get_commit_index())) {
@@ -222,6 +219,22 @@ void OutputStreams::announce_catch_up(Subscription& subscription) {
     subscription.link->send(OutputCaughtUp{subscription.stream});
 }
 
+void OutputStreams::send_salvage(Subscription& subscription, const Salvage& salvage) {
+  const BundleIndex bundle = subscription.next_video;
+  if (salvage.is_provisional && bundle == first_salvage_bundle) {
+    accept(subscription);
+    return send_end(subscription, {.live_salvage_start = salvage.provisional_start});
+  }
+  const bool is_provisional = salvage.is_provisional || bundle >= ProvisionalSalvageId::first_bundle;
+  if (is_provisional && (bundle < salvage.provisional_start ||
+                         bundle >= salvage.provisional_start + ProvisionalSalvageId::max_bundle_count))
+    return close_as_expired(subscription);
+  accept(subscription);
+  for (const Release& release : is_provisional ? salvage.provisional_releases : salvage.releases)
+    send(subscription, release);
+  send_end(subscription, {});
+}
+
 void OutputStreams::send_live_salvage(Subscription& subscription, OutputEnded end) {
   const auto [origin, unit_count] = LiveSalvageId::decode_index(subscription.next_video);
   if (live_salvages_.size() == max_live_salvage_count && !live_salvages_.contains(origin)) {
@@ -247,6 +260,14 @@ void OutputStreams::send_end(Subscription& subscription, OutputEnded message) co
   // A range that stops before the end of the stream is closed by its subscriber.
   if (std::ranges::min(subscription.next_audio) < subscription.end_bundle) subscription.link->send(message);
   subscription.is_closed = true;
+}
+
+void OutputStreams::close_as_expired(Subscription& subscription) {
+  subscription.is_closed = true;
+  subscription.link->send(CloseStream{
+      subscription.stream,
+      {ErrorCode::cursor_expired,
+       fmt::format("bundle {} is no longer retained", std::ranges::min(subscription.next_audio))}});
 }
 
 void OutputStreams::accept(Subscription& subscription) {
@@ -307,11 +328,7 @@ bool OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) 
       return false;
     }
     if (status == LogReplay::Status::failed) {
-      subscription.is_closed = true;
-      subscription.link->send(CloseStream{
-          subscription.stream,
-          {ErrorCode::cursor_expired,
-           fmt::format("bundle {} is no longer retained", std::ranges::min(subscription.next_audio))}});
+      close_as_expired(subscription);
     } else if (std::ranges::min(subscription.next_audio) >= subscription.end_bundle) {
       subscription.is_closed = true;
     } else if (status == LogReplay::Status::complete) {

@@ -9,6 +9,17 @@
 
 namespace tracksplit {
 
+/// The source units at the end of a last copy, as fallback.
+struct Salvage {
+  /// From first_salvage_bundle on.
+  std::vector<Release> releases;
+  /// The same from `provisional_start` on; see ProvisionalSalvageId.
+  std::vector<Release> provisional_releases;
+  BundleIndex provisional_start = 0;
+  /// The log may continue, so a subscriber at first_salvage_bundle is referred to `provisional_start`.
+  bool is_provisional = false;
+};
+
 /// The subscriptions to a channel at its leader or last copy. Only committed entries reach them, so a deposed
 /// leader cannot publish anything. A subscription replays the log by itself until it is level with the live
 /// output, and returns to that whenever its link falls behind, so nothing is buffered per subscriber.
@@ -30,7 +41,7 @@ class OutputStreams {
   void announce_suspension(const std::string& reason);
   /// Replaces publish for a log that has no quorum. `end`, if set, follows the last committed bundle.
   /// While `salvage` is null, its subscribers wait.
-  void publish_read_only(const std::vector<Release>* salvage, std::optional<EndRelease> end);
+  void publish_read_only(const Salvage* salvage, std::optional<EndRelease> end);
 
   void open(Link& link, const Subscribe& request);
   void close(const Link& link, const StreamKey& stream);
@@ -73,11 +84,13 @@ class OutputStreams {
   /// Whether a release at or after `position` of `uncommitted_` is almost due.
   bool has_urgent_release(uint64_t position) const;
   void send(Subscription& subscription, const Release& release);
+  void send_salvage(Subscription& subscription, const Salvage& salvage);
   /// Sends the subscription's range of a live salvage and `end`, once the log has been read.
   void send_live_salvage(Subscription& subscription, OutputEnded end);
   void accept(Subscription& subscription);
   static void announce_catch_up(Subscription& subscription);
   void send_end(Subscription& subscription, OutputEnded message) const;
+  static void close_as_expired(Subscription& subscription);
   /// Returns true once `subscription` has all bundles up to `commit_index`.
   bool catch_up(Subscription& subscription, LogIndex commit_index);
   bool start_replay(Subscription& subscription, LogIndex commit_index);

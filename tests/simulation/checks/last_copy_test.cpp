@@ -11,6 +11,7 @@ class LastCopyTest : public ScriptedRunTest {
  protected:
   struct Reading {
     size_t bundle_count = 0;
+    std::map<BundleIndex, Bundle> bundles;
     bool is_finished = false;
     std::optional<Error> error;
   };
@@ -23,7 +24,11 @@ class LastCopyTest : public ScriptedRunTest {
                          .channel = "news",
                          .cursor = Cursor{first_incarnation, first_bundle},
                          .pin_incarnation = true},
-                        {.on_bundle = [&](const Bundle&) { ++reading.bundle_count; },
+                        {.on_bundle =
+                             [&](const Bundle& bundle) {
+                               ++reading.bundle_count;
+                               reading.bundles.emplace(bundle.index, bundle);
+                             },
                          .on_finished =
                              [&](const std::optional<Error>& error) {
                                reading.is_finished = true;
@@ -138,6 +143,29 @@ TEST_P(LiveLastCopyTest, ServesWithoutASuccessorAndYieldsToALeaderWithoutACoordi
   run_for(5s);
   EXPECT_EQ(find_entry()->last_copy, NodeId::none);
   finish_run();
+}
+
+TEST_P(LiveLastCopyTest, SalvagesOfTwoOutagesShareNoIndex) {
+  plan.cluster.node_counts[Role::merger] = 3;
+  start_run();
+  std::vector<SimulatedNode*> majority = list_replicas();
+  majority.erase(majority.begin() + GetParam());
+  for (SimulatedNode* merger : majority) SimulatedCluster::kill_node(*merger);
+  run_for(4s);
+  const Reading first = read_output(first_salvage_bundle);
+  ASSERT_GT(first.bundle_count, 1);
+  const BundleIndex second_index = first.bundles.begin()->first + 1;
+  restart_edges();
+  EXPECT_EQ(read_output(second_index).bundle_count, first.bundle_count - 1);
+
+  for (SimulatedNode* merger : majority) get_cluster().start_node(*merger);
+  run_for(8s);
+  for (SimulatedNode* merger : majority) SimulatedCluster::kill_node(*merger);
+  run_for(4s);
+  const Reading second = read_output(first_salvage_bundle);
+  ASSERT_GT(second.bundle_count, 0);
+  for (const auto& [index, bundle] : second.bundles) ASSERT_FALSE(first.bundles.contains(index));
+  EXPECT_EQ(read_output(second_index).error.value().code, ErrorCode::cursor_expired);
 }
 
 TEST_F(LastCopyTest, MajorityThatOnlyTheCoordinatorAndOneReplicaCannotReachStaysOnAir) {

@@ -108,6 +108,19 @@ TEST_P(LastingPartitionTest, FollowersThatCannotReachEachOtherAreNoQuorum) {
   expect_continuous_output(2);
 }
 
+TEST_P(LastingPartitionTest, NoSuccessorStartsWhileNoTwoMergersReachEachOther) {
+  plan.cluster.node_counts[Role::merger] = 3;
+  plan.forbids_stalls = false;
+  start_run();
+  for (SimulatedNode* merger : list_replicas()) cut_off(*merger, Role::merger);
+  run_for(3500ms + GetParam() * 300ms);
+  get_network().heal_partitions();
+  run_for(10s);
+  expect_live_viewer(7s);
+  EXPECT_EQ(get_workload().get_incarnation_count(), 1);
+  finish_run();
+}
+
 TEST_P(LastingPartitionTest, ARepairLeavesOutTheMergerThatIsCutOff) {
   start_run();
   const std::vector<SimulatedNode*> replicas = list_replicas();

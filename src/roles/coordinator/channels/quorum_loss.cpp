@@ -94,7 +94,11 @@ std::optional<Error> check_quorum_loss(const ClusterState& state, const LostInca
   size_t delaying_count = 0;
   bool has_slow_member = false;
   if (!is_live) return make_unavailable_error("the channel is not live");
-  if (is_log_partitioned(state, *channel)) return std::nullopt;
+  if (is_log_partitioned(state, *channel)) {
+    // A successor could start only after the partition, when this log has its quorum again.
+    if (!has_connected_pair(state)) return make_unavailable_error("no two mergers reach each other");
+    return std::nullopt;
+  }
   // A retiring merger votes until the log commits its replacement.
   for (const auto* mergers : {&channel->replicas, &channel->retiring}) {
     for (const NodeId merger : *mergers) {
