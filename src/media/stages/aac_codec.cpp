@@ -65,6 +65,10 @@ AudioBlock AacDecoder::decode_block(std::span<const uint8_t> payload) {
   return block;
 }
 
+void AacDecoder::discard_overlap() {
+  if (decoder_ != nullptr) avcodec_flush_buffers(decoder_.get());
+}
+
 SplitAacFrame BandSplitter::split_frame(const Bytes& frame) {
   const std::optional<SampleFormat> format = parse_sample_format(frame);
   if (format && format->sample_rate <= max_core_sample_rate && format->channel_count <= 2 &&

@@ -11,6 +11,8 @@ class AacDecoder {
  public:
   /// A damaged packet yields silence. Throws if no packet so far has had a supported ADTS header.
   AudioBlock decode_block(std::span<const uint8_t> payload);
+  /// Discards the sound that the last packet would add to the next block.
+  void discard_overlap();
 
  private:
   FfmpegPointer<AVCodecContext> decoder_;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "adapters/stage/external_protocol.h"
+#include "adapters/stage/media_stage_configs.h"
 #include "media/stages/aac_codec.h"
 #include "media/stages/replay_tracker.h"
 #include "media/stages/sentence_stream.h"
@@ -115,6 +116,7 @@ class FilteringStage final : public MediaStage {
         kbps_per_channel_(parameters.take_integer("kbps_per_channel", 64, 8, 256)) {}
 
   void process_unit(const Unit& unit) override {
+    separate_at_gap(unit);
     SplitAacFrame frame = splitter_.split_frame(driver_.read_unit(unit));
     if (unit.has_flag(unit_flags::decode_only)) voice_over_.extend_replay(unit.timestamp);
     pace_replay(unit);
@@ -142,6 +144,16 @@ class FilteringStage final : public MediaStage {
  private:
   /// What an encoded packet is for: priming, decode-only input and padding have no result.
   enum class PacketUse : uint8_t { result, discard };
+
+  /// Packets overlap, so sound would otherwise cross a gap in the timestamps, and be out of sync by its
+  /// length.
+  void separate_at_gap(const Unit& unit) {
+    const SourceTime expected_time =
+        std::exchange(input_end_, unit.timestamp + unit.get_duration()).value_or(unit.timestamp);
+    if (unit.timestamp - expected_time > max_skew) decoder_.discard_overlap();
+    // In real time, handle_idle has done this already.
+    if (unit.timestamp - expected_time > media_stage_idle_timeout) write_outstanding_results();
+  }
 
   /// A successor gets its backlog at once. If the model saw all of it before its service has answered, the
   /// speech would start that much later than the predecessor's, and stay behind.
@@ -184,6 +196,7 @@ class FilteringStage final : public MediaStage {
   AacDecoder decoder_;
   VoiceOver voice_over_;
   std::optional<AacEncoder> encoder_;
+  std::optional<SourceTime> input_end_;
   bool is_sentence_open_ = false;
   /// One entry for each packet that the encoder has yet to emit.
   std::deque<PacketUse> packet_uses_;

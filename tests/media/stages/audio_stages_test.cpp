@@ -191,6 +191,20 @@ TEST(Denoise, AnswersEveryUnitWhenThePublisherStallsAndStaysAligned) {
   EXPECT_EQ(measure_lag(clips.decode_audio(input), clips.decode_audio(output), 40), 0);
 }
 
+TEST(Denoise, SoundBeforeAGapIsNotPlayedAfterIt) {
+  const ClipDirectory clips;
+  const std::vector<Unit> clip = clips.generate_units(
+      "-f lavfi -i 'aevalsrc=0.7*sin(2*PI*13000*t)*between(t\\,0.3\\,0.4):s=48000:d=2' -c:a aac");
+  // From before the start of the tone to after its end.
+  for (size_t gap_index = 14; gap_index < 22; ++gap_index) {
+    std::vector<Unit> input = clip;
+    input.erase(input.begin() + gap_index, input.begin() + 60);
+    const std::vector<Unit> output = process_units(make_stage_offer("denoise", Source::audio), input);
+    const std::vector<float> samples = clips.decode_audio({output.begin() + gap_index, output.end()});
+    EXPECT_LT(get_rms(std::span(samples).first(packet_sample_count)), 0.001) << "gap_index=" << gap_index;
+  }
+}
+
 TEST(Denoise, SurvivesDamagedPacketsAndAFormatChange) {
   const ClipDirectory clips;
   std::vector<Unit> input = generate_chirps(clips, 48000, 2);

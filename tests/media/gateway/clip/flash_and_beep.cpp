@@ -73,6 +73,7 @@ ClipAnalysis analyze_clip(const PerSource<std::vector<Unit>>& units) {
     if (static_cast<uint8_t>(pictures[index]) < min_flash_brightness ||
         unit.has_flag(unit_flags::decode_only))
       continue;
+    analysis.white_picture_times.insert(unit.timestamp);
     record_event(analysis.flash_times, unit.timestamp);
   }
   const std::string samples =

@@ -2,6 +2,7 @@
 
 // A clip with a white flash and a beep at the same moment of every second, and a check of their alignment.
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,8 @@ std::string format_clip_arguments(const ClipOptions& options, const std::string&
 struct ClipAnalysis {
   /// What ffmpeg printed while decoding, and any mismatch between units and decoded frames.
   std::string errors;
+  /// The timestamps of all pictures that are shown and white.
+  std::set<SourceTime> white_picture_times;
   std::vector<SourceTime> flash_times;
   std::vector<SourceTime> beep_times;
   /// The peak of each beep, in 8-bit samples.

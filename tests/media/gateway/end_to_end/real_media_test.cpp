@@ -12,9 +12,11 @@
 #include "base/process/child_process.h"
 #include "client/viewer.h"
 #include "faults/fault_injector.h"
+#include "media/cmaf/media_time.h"
 #include "media/gateway/clip/ffmpeg_process.h"
 #include "media/gateway/clip/flash_and_beep.h"
 #include "media/gateway/end_to_end/hls_recording.h"
+#include "media/gateway/end_to_end/interruptions.h"
 
 namespace tracksplit {
 namespace {
@@ -56,6 +58,7 @@ struct Recording {
     EXPECT_GT(unit.timestamp, last_timestamps[unit.source]);
     last_timestamps[unit.source] = unit.timestamp;
     ++unit_counts[unit.source];
+    units[unit.source].push_back(unit);
     if (!unit.has_flag(unit_flags::withheld)) playable_units[unit.source].push_back(unit);
   }
 
@@ -63,28 +66,15 @@ struct Recording {
   PerSource<SourceTime> last_timestamps{SourceTime::min(), SourceTime::min()};
   SourceTime last_picture_time = SourceTime::min();
   PerSource<size_t> unit_counts;
+  PerSource<std::vector<Unit>> units;
   PerSource<std::vector<Unit>> playable_units;
   std::vector<std::string> suspension_reasons;
   bool is_finished = false;
   ClipAnalysis analysis;
+  std::vector<Interruption> interruptions;
+  std::vector<SourceTime> cut_event_times;
   Viewer viewer;
 };
-
-/// HLS fills a suspension with one earlier picture, which may be a flash.
-void remove_repeated_flash(ClipAnalysis& analysis, const Recording& native) {
-  if (analysis.flash_times.empty() || native.analysis.flash_times.empty()) return;
-  const Duration hls_offset = analysis.flash_times.front() - native.analysis.flash_times.front();
-  const std::vector<Unit>& frames = native.playable_units.video;
-  const auto is_in_suspension = [&](SourceTime flash_time) {
-    const SourceTime time = flash_time - hls_offset;
-    return std::ranges::adjacent_find(frames, [&](const Unit& before, const Unit& after) {
-             return after.timestamp - before.timestamp > 500ms && before.timestamp + 1ms < time &&
-                    time < after.timestamp - 1ms;
-           }) != frames.end();
-  };
-  const auto repeated = std::ranges::find_if(analysis.flash_times, is_in_suspension);
-  if (repeated != analysis.flash_times.end()) analysis.flash_times.erase(repeated);
-}
 
 class RealMediaTest : public testing::Test {
  protected:
@@ -168,7 +158,14 @@ class RealMediaTest : public testing::Test {
     for (Recording& recording : recordings) {
       SCOPED_TRACE(recording.language);
       EXPECT_EQ(recording.unit_counts.video, frame_count.value_or(recordings.front().unit_counts.video));
-      const ClipAnalysis& analysis = recording.analysis = analyze_clip(recording.playable_units);
+      ClipAnalysis& analysis = recording.analysis = analyze_clip(
+          {recording.playable_units.video, terminate_audio_runs(recording.playable_units.audio)});
+      recording.interruptions = find_interruptions(recording.units);
+      EXPECT_LE(recording.interruptions.size(),
+                std::ranges::count(recording.suspension_reasons, "") + encoders.size() - 1);
+      recording.cut_event_times = find_cut_events(analysis, recording.interruptions);
+      erase_events(analysis, recording.cut_event_times);
+      restore_withheld_flash_starts(analysis, recording.units.video);
       EXPECT_EQ(analysis.errors, "");
       // A withheld frame may hide a flash, but nothing hides a beep.
       const size_t withheld_count = recording.unit_counts.video - recording.playable_units.video.size();
@@ -188,16 +185,18 @@ class RealMediaTest : public testing::Test {
     size_t language_index = 0;
     for (const Recording& recording : recordings) {
       SCOPED_TRACE("HLS in " + recording.language);
-      const PerSource<std::vector<Unit>> units = hls->read_units(language_index++);
+      PerSource<std::vector<Unit>> units = hls->read_units(language_index++);
       // Audio that has no frame adds black ones.
       EXPECT_GE(units.video.size(), recording.unit_counts.video);
       for (const Source source : all_sources) {
         EXPECT_EQ(std::ranges::adjacent_find(units[source], std::greater_equal(), &Unit::timestamp),
                   units[source].end());
+        for (Unit& unit : units[source]) unit.timestamp -= to_media_time({});
       }
+      check_held_pictures(units.video, recording.interruptions);
       ClipAnalysis analysis = analyze_clip(units);
-      for (auto count = std::ranges::count(recording.suspension_reasons, ""); count > 0; --count)
-        remove_repeated_flash(analysis, recording);
+      erase_events(analysis, recording.cut_event_times);
+      restore_withheld_flash_starts(analysis, recording.units.video);
       EXPECT_EQ(analysis.errors, "");
       EXPECT_GE(analysis.flash_times.size(), 3);
       EXPECT_EQ(analysis.flash_times.size(), recording.analysis.flash_times.size());
@@ -354,7 +353,6 @@ TEST_F(RealMediaTest, WithoutVideoProcessorsPictureIsWithheldAndAudioContinues) 
 
 TEST_F(RealMediaTest, NewConnectionReplacesHangingOneAndRestartsAtZero) {
   FfmpegProcess& hanging_encoder = start_encoder("rtmp", {.duration_s = 600, .b_frame_count = 2});
-  // Just after a flash, so that the cut cannot separate one from its beep.
   wait_for_frames(2 * frame_rate + 19);
   ASSERT_EQ(kill(hanging_encoder.get_id(), SIGSTOP), 0);
   start_encoder("rtmp", {.duration_s = 4}, 1);
