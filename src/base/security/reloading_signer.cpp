@@ -21,10 +21,10 @@ std::string get_file_version(const std::filesystem::path& path) {
 }  // namespace
 
 ReloadingSigner::ReloadingSigner(Credentials credentials, TokenScope scope)
-    : credentials_(std::move(credentials)),
-      scope_(scope),
-      signer_(std::make_shared<TokenSigner>(credentials_.load_token_signer(scope))) {
+    : credentials_(std::move(credentials)), scope_(scope) {
   reload_keys();
+  // This throws an exception that names the missing or invalid file.
+  if (files_.empty()) signer_ = std::make_shared<TokenSigner>(credentials_.load_token_signer(scope));
   thread_ = std::jthread([this](const std::stop_token& stop) { reload_until_stopped(stop); });
 }
 

@@ -11,7 +11,7 @@ namespace tracksplit {
 /// own thread reads them, because tokens are checked on event loops. Thread-safe.
 class ReloadingSigner {
  public:
-  /// Throws like Credentials::load_token_signer. A key that later becomes invalid is dropped and logged.
+  /// An invalid key is dropped and logged. Throws like Credentials::load_token_signer if no key is valid.
   ReloadingSigner(Credentials credentials, TokenScope scope);
 
   std::shared_ptr<const TokenSigner> get_signer() const;

@@ -87,6 +87,16 @@ TEST_F(CredentialsTest, AWithdrawnKeyBecomesInvalidWhateverTheOtherFilesHold) {
   EXPECT_EQ(signer.get_signer()->compute_signature("news", "0"), std::nullopt);
 }
 
+TEST_F(CredentialsTest, NodeStartsWithAnInvalidKeyUnlessNoKeyIsValid) {
+  const Credentials credentials(output_ / "ingest");
+  const std::string token = credentials.load_token_signer(TokenScope::publish).issue_token("news");
+  std::ofstream(output_ / "ingest/token-shop.key") << "";
+  EXPECT_FALSE(
+      ReloadingSigner(credentials, TokenScope::publish).get_signer()->check_token("news", token, {}).refusal);
+  fs::resize_file(output_ / "ingest/token.key", 0);
+  EXPECT_THROW(ReloadingSigner(credentials, TokenScope::publish), std::invalid_argument);
+}
+
 TEST_F(CredentialsTest, OnlyUnchangedKeysStayValidAtTheLimitOfDescriptors) {
 #ifdef __SANITIZE_ADDRESS__
   GTEST_SKIP() << "the sanitizer's type checks need descriptors";
