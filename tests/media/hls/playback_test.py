@@ -175,10 +175,11 @@ class PlaybackTest(unittest.TestCase):
     def start_nginx(self, scheme: str) -> str:
         with socket.create_server(("127.0.0.1", 0)) as probe:
             port = probe.getsockname()[1]
+        self.cdn_token = self.issue_token("playback", "*", "--no-expiry")
         edits = {"control-a.example.com:8080": self.edge_addresses[0],
                  "control-b.example.com:8080": self.edge_addresses[1],
                  "default https": f"default {scheme}", "/var/log/nginx": str(self.directory),
-                 "CDN_TOKEN": self.issue_token("playback", "*", "--no-expiry"),
+                 "CDN_TOKEN": self.cdn_token,
                  "listen 8088": f"listen 127.0.0.1:{port}", "/var/lib/nginx": str(self.directory),
                  "/etc/nginx/tracksplit-ca.crt": f"{self.directory}/keys/ca.crt"}
         text = NGINX_SITE_PATH.read_text()
@@ -314,10 +315,14 @@ class PlaybackTest(unittest.TestCase):
         wait_until(lambda: fetch_response(urls[0]).status == 410, "the stop")
         self.assertEqual(fetch_response(cached_url).status, 410)
 
+        failure_log = self.directory / "tracksplit-failures.log"
+        self.run_secured_command("token", "revoke", self.cdn_token)
+        wait_until(lambda: fetch_response(stalled_url).status == 502, "the refusal of the CDN's token")
+        wait_until(lambda: "edge_status=403" in failure_log.read_text(), "the refusal in the log")
+
         for name in ("edge-0", "edge-1"):
             self.kill_node(name)
         wait_until(lambda: fetch_response(urls[0]).status >= 500, "a failure of the edges")
-        failure_log = self.directory / "tracksplit-failures.log"
         wait_until(lambda: "/live/news/" in failure_log.read_text(), "the failure in the log")
         cache_paths = [path for path in self.directory.glob("tracksplit/*") if path.is_file()]
         self.assertTrue(cache_paths)
