@@ -1,7 +1,6 @@
 #pragma once
 
-// What `channel create` has set for a name. It holds until an operator ends or stops the channel, or the
-// name's last entry expires.
+// What `channel create` has set for a name. It holds until an operator ends or stops the channel.
 
 #include "base/core/channel_settings.h"
 #include "protocol/stored/directory_entries.h"

@@ -293,12 +293,13 @@ void ClusterState::put_channel(ChannelEntry channel) {
 }
 
 void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
+  if (channel.is_expired) return;
   const bool is_running = channel.state == ChannelState::starting || channel.state == ChannelState::live;
   ReplicaDemand demand = channel.config ? compute_replica_demand(*channel.config) : ReplicaDemand{};
   if (!is_running) demand.kbps = demand.weight = 0;
   // An interrupted channel reserves no disk space, because its successor reserves it: on a full disk, old
   // entries expire as fast as new ones arrive.
-  if (channel.is_interrupted || channel.is_expired) demand.disk_bytes = 0;
+  if (channel.is_interrupted) demand.disk_bytes = 0;
 
   const auto reserve_capacity = [&](NodeId merger) -> MergerUsage& {
     MergerUsage& usage = node_statuses_[merger].usage;

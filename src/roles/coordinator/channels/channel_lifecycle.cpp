@@ -23,6 +23,8 @@ constexpr size_t max_concurrent_start_count = 256;
 constexpr size_t max_queued_start_count = 20'000;
 constexpr size_t max_handler_count = 64;
 constexpr size_t max_channel_count = 100'000;
+/// Of the entries that remain only for an operator's settings.
+constexpr size_t max_expired_entry_count = max_channel_count / 10;
 constexpr Duration start_timeout = default_timing.get_operation_timeout();
 constexpr int max_attempt_count = 2;
 
@@ -33,12 +35,27 @@ Error make_operator_end_error() {
 /// `channel` must have ended.
 bool awaits_publisher(const ClusterState& state, const ChannelEntry& channel) {
   return state.now() - state.get_status(channel.id).state_time < publisher_timeout &&
-         state.get_view().find_channel_by_name(channel.name) == &channel;
+         state.get_view().find_channel_by_name(channel.name)->id == channel.id;
+}
+
+/// True if a publisher could gain something by waiting until the settings are gone.
+bool restricts_publisher(const ClusterPolicy& policy, const OperatorSettings& created,
+                         const ChannelConfig& config) {
+  const ChannelSettings& settings = created.settings;
+  const bool has_own_private_stage =
+      !settings.pipeline.empty() && settings.pipeline != policy.publish_pipeline &&
+      std::ranges::any_of(config.tracks, [](const TrackConfig& track) { return track.stage.privacy; });
+  return settings.playout_delay > 0us || !settings.languages.empty() ||
+         created.max_kbps != PerSource<uint32_t>{} || has_own_private_stage;
 }
 
 bool keeps_operator_settings(const ClusterState& state, const ChannelEntry& channel) {
-  return awaits_publisher(state, channel) && channel.config &&
-         get_operator_settings(&channel, channel.config->request.format) != OperatorSettings{};
+  // A later incarnation has inherited them, but its start may still be withdrawn.
+  const ChannelEntry& latest = *state.get_view().find_channel_by_name(channel.name);
+  if (!channel.config || (latest.id != channel.id && latest.state != ChannelState::starting)) return false;
+  const OperatorSettings created = get_operator_settings(&channel, channel.config->request.format);
+  return restricts_publisher(state.get_policy(), created, *channel.config) ||
+         (awaits_publisher(state, channel) && created != OperatorSettings{});
 }
 
 }  // namespace
@@ -226,8 +243,13 @@ void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
   };
   std::vector<std::pair<ChannelId, std::string_view>> failed_starts;
   std::vector<ChannelId> expired;
+  std::vector<ChannelId> retained;
   const Duration elapsed = state_.now() - std::exchange(last_check_time_, state_.now());
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    if (channel.is_expired) {
+      (keeps_operator_settings(state_, channel) ? retained : expired).push_back(id);
+      continue;
+    }
     const Duration age = state_.now() - state_.get_status(id).state_time;
     if (channel.state == ChannelState::starting) {
       if (is_link_state_known && std::ranges::any_of(channel.replicas, is_disconnected)) {
@@ -246,15 +268,19 @@ void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
       const bool keeps_timeline = channel.is_interrupted && awaits_publisher(state_, channel);
       Duration& unavailable_time = state_.get_status(id).unavailable_time;
       if (last_copies_.is_output_unavailable(channel)) unavailable_time += elapsed;
-      if (channel.is_expired ? !keeps_operator_settings(state_, channel)
-                             : age - unavailable_time >= retention && !keeps_timeline)
-        expired.push_back(id);
+      if (age - unavailable_time >= retention && !keeps_timeline) expired.push_back(id);
     }
     if (channel.last_copy != NodeId::none || channel.is_log_lost || is_lost(channel.replicas.front()))
       last_copies_.check_channel(channel);
   }
   last_copies_.expire_reports();
   for (const ChannelId id : expired) remove_expired_channel(id);
+  if (retained.size() > max_expired_entry_count) {
+    state_.record_event(
+        fmt::format("channel {:?} has lost the settings of `channel create`: over {} idle names have some",
+                    state_.get_view().find_channel(retained.front())->name, max_expired_entry_count));
+    state_.remove_channel(retained.front());
+  }
   for (const auto& [id, reason] : failed_starts) retry_start(id, reason);
   is_pacing_ = false;
   admit_queued_starts();
@@ -262,14 +288,16 @@ void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
 
 void ChannelLifecycle::remove_expired_channel(ChannelId id) {
   ChannelEntry expired = *state_.get_view().find_channel(id);
-  if (keeps_operator_settings(state_, *state_.get_view().find_channel(id))) {
+  const bool ends_broadcast = !expired.is_interrupted && !expired.is_expired;
+  if (keeps_operator_settings(state_, expired)) {
     expired.is_expired = expired.is_log_lost = true;
+    expired.is_interrupted = false;
     expired.last_copy = NodeId::none;
     state_.put_channel(expired);
   } else {
     state_.remove_channel(id);
   }
-  if (expired.is_interrupted) return;
+  if (!ends_broadcast) return;
   // The broadcast has ended, so the viewers of a predecessor that remains must not wait for a continuation.
   const auto& channels = state_.get_view().get_channels();
   for (auto item = channels.lower_bound(expired.timeline_start); item != channels.lower_bound(id); ++item) {

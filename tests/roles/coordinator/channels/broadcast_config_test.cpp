@@ -86,7 +86,7 @@ TEST_F(BroadcastConfigTest, OperatorsSettingsOutlastStreamsUntilTheOperatorEndsT
   const ChannelSettings settings{"synthetic", {"it"}, 8s};
   set_requested_settings(created, settings);
   ASSERT_EQ(execute_request({AdminAction::create_channel, "news", created}), AdminOutcome::ok);
-  for (const Duration pause : {0s, 50s}) {
+  for (const Duration pause : {0s, 50s, 200s}) {
     end_stream();
     simulation_.run_for(pause);
     EXPECT_EQ(get_effective_settings(open_config()), settings);
@@ -122,7 +122,38 @@ TEST_F(BroadcastConfigTest, OperatorsSettingsDoNotProlongTheRetention) {
   EXPECT_EQ(get_effective_settings(open_config()), settings);
   end_stream();
   simulation_.run_for(publisher_timeout + 1s);
+  ASSERT_EQ(get_view().get_channels().size(), 1);
+  EXPECT_TRUE(get_entry(get_latest_id()).is_expired);
+  ASSERT_EQ(execute_request({AdminAction::end_channel, "news"}), AdminOutcome::ok);
+  simulation_.run_for(1s);
   EXPECT_TRUE(get_view().get_channels().empty());
+}
+
+TEST_F(BroadcastConfigTest, CreatedChannelWithoutRestrictionsIsRemoved) {
+  policy_.retention = 5s;
+  start_cluster(3);
+  ASSERT_EQ(execute_request({AdminAction::create_channel, "news", request}), AdminOutcome::ok);
+  end_stream();
+  simulation_.run_for(publisher_timeout + 1s);
+  EXPECT_TRUE(get_view().get_channels().empty());
+}
+
+TEST_F(BroadcastConfigTest, OperatorsSettingsOutlastAnInterruptedBroadcastAndAFailedStart) {
+  policy_.retention = 5s;
+  start_cluster(3);
+  ChannelRequest created = request;
+  created.playout_delay = 8s;
+  ASSERT_EQ(execute_request({AdminAction::create_channel, "news", created}), AdminOutcome::ok);
+  edit_report_ = [](ChannelReport& report) { report.is_ended = report.is_interrupted = true; };
+  refresh_reports();
+  simulation_.run_for(200s);
+  ASSERT_EQ(get_view().get_channels().size(), 1);
+  EXPECT_FALSE(get_entry(get_latest_id()).is_broadcast_running());
+  edit_report_ = [](ChannelReport& report) { report.is_started = false; };
+  ASSERT_TRUE(std::holds_alternative<Error>(open_channel(request)));
+  simulation_.run_for(10s);
+  edit_report_ = [](ChannelReport&) {};
+  EXPECT_EQ(open_config().request.playout_delay, 8s);
 }
 
 TEST_F(BroadcastConfigTest, OnlyAPipelineWithThePrivacyOfThePublishPipelineOutlastsItsBroadcast) {
