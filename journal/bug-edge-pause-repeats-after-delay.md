@@ -7,4 +7,5 @@
   A lowest offset at the edge was rejected, because it releases bundles early after a publisher's pause.
 - **Cost:** On a delayed channel, each gap of over 500 ms, a publisher's too, makes an edge fetch about 500 ms of bundles twice, and those of its own pause.
 - **Test:** `PlayoutDelayTest.PauseOfAnEdgeDoesNotRepeatAfterTheDelay`.
-- **Still open:** The simulated test passes, but the case on real processes still showed a second gap of 3.0 s, within four pauses. That is not traced.
+- **Second cause:** On real processes the gap remained after 1 of 77 pauses. A trace showed that the edge replaced the repeated subscription before its answer, and the next one
+  asked only for new bundles. The request now lasts until the duplicates arrive. `FeedTest` was seen to fail without that.

@@ -59,6 +59,7 @@ struct EventLoop::Impl {
         tcp{loop, poller, Resolver(tasks), LingeringSockets(loop, poller, options.linger_timeout),
             ForkJoinPool(options.write_thread_count, options.priority)} {
     poller.add(tasks->get_descriptor(), EPOLLIN, [this](uint32_t) { tasks->run_tasks(); });
+    tcp.on_read = [this] { update_time_after_pause(); };
   }
 
   void run_iteration() {
@@ -71,7 +72,7 @@ struct EventLoop::Impl {
       wake_time = std::min(wake_time, idle_start + probe_wait_time);
 
     Duration planned_wait{};
-    const Duration batch_wait = now + pacer.get_interval(meter.get_utilization()) - idle_start;
+    const Duration batch_wait = iteration_start + pacer.get_interval(meter.get_utilization()) - idle_start;
     if (batch_wait > 0us && !tcp.has_unread_input) {
       std::this_thread::sleep_for(batch_wait);
       planned_wait = batch_wait;
@@ -91,7 +92,7 @@ struct EventLoop::Impl {
       check_overrun();
       core.yield_to_foreground();
     });
-    timers.run_expired(now);
+    timers.run_expired(iteration_start);
     check_overrun();
     tcp.flush_connections();
   }
@@ -131,9 +132,17 @@ struct EventLoop::Impl {
   }
 
   void advance_clocks(Duration planned_wait) {
-    const Instant previous = std::exchange(now, read_clock());
+    now = last_read_time = read_clock();
+    const Instant previous = std::exchange(iteration_start, now);
     if (now - std::max(previous, overrun_time) > planned_wait + min_pause) meter.add_pause();
     observed_time += std::min(now - previous, planned_wait + stall_threshold);
+  }
+
+  /// Input may have arrived during a pause within this iteration. A delay that counted from the iteration's
+  /// start would be too short by that pause.
+  void update_time_after_pause() {
+    const Instant previous = std::exchange(last_read_time, read_clock());
+    if (last_read_time - previous > min_pause) now = last_read_time;
   }
 
   void record_lateness(Duration lateness) {
@@ -143,8 +152,8 @@ struct EventLoop::Impl {
   }
 
   void record_busy_time(Instant idle_start) {
-    const Duration busy_time = idle_start - now;
-    meter.add_iteration(now, idle_start, tcp.has_unread_input);
+    const Duration busy_time = idle_start - iteration_start;
+    meter.add_iteration(iteration_start, idle_start, tcp.has_unread_input);
     if (busy_time > max_busy_time) tcp.read_limit = std::max(tcp.read_limit / 2, min_read_limit);
     if (busy_time < max_busy_time / 2)
       tcp.read_limit = std::min(tcp.read_limit * 2, TcpContext::max_read_limit);
@@ -170,6 +179,8 @@ struct EventLoop::Impl {
   bool is_running = false;
   std::atomic<bool> is_stopping = false;
   Instant now = read_clock();
+  Instant iteration_start = now;
+  Instant last_read_time = now;
   Instant observed_time = now;
   LoopMeter meter{now, read_thread_cpu_time};
   BatchPacer pacer{options, now};

@@ -244,6 +244,7 @@ void TcpConnection::read_input() {
       return;
     }
     total_size += size;
+    context_.on_read();
     // Bytes of an unfinished handshake do not update the receive time, so the owner's idle timeout also
     // limits the handshake.
     if (tls_ == nullptr || tls_->is_established()) last_receive_time_ = context_.runtime.now();

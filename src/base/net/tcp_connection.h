@@ -31,6 +31,8 @@ struct TcpContext {
   size_t read_limit = max_read_limit;
   /// A connection has reached its read limit for this iteration.
   bool has_unread_input = false;
+  /// Runs between a read and the delivery of its frames.
+  std::function<void()> on_read;
 
   void flush_connections();
 };

@@ -31,9 +31,12 @@ Subscribe Feed::make_subscription(uint64_t serial) {
     subscription.end_bundle = range_->end;
   }
   if (cache_) subscription.first_bundle = cache_->get_complete_end();
-  if (const auto recheck = std::exchange(recheck_, std::nullopt);
-      recheck && cache_->get_first_index() <= recheck->first_bundle) {
-    subscription.first_bundle = std::min(*subscription.first_bundle, recheck->first_bundle);
+  if (recheck_ && (recheck_->first_bundle < cache_->get_first_index() ||
+                   recheck_->first_bundle >= cache_->get_video_end()))
+    recheck_.reset();
+  if (recheck_) {
+    recheck_->is_requested = true;
+    subscription.first_bundle = std::min(*subscription.first_bundle, recheck_->first_bundle);
   } else if (cache_ && !cache_->get_output_delays().empty()) {
     // Otherwise the other outputs would wait for seconds of parts that the cache already has.
     for (size_t index = 0; index < languages_.size(); ++index)
@@ -82,6 +85,8 @@ void Feed::handle_message(const EncodedVideoPart& part) {
 }
 
 void Feed::handle_duplicate(const EncodedVideoPart& part) {
+  if (recheck_ && recheck_->is_requested)
+    recheck_->first_bundle = std::max(recheck_->first_bundle, part.index + 1);
   if (playout_delay_ == 0us && cache_->get_output_delays().empty()) return;
   cache_->advance_release_time(part.index, runtime_.now() + part.hold_time);
   if (part.index != advanced_range_.end) advanced_range_.first = part.index;
@@ -90,6 +95,7 @@ void Feed::handle_duplicate(const EncodedVideoPart& part) {
 }
 
 void Feed::detect_delayed_part(BundleIndex index) {
+  if (recheck_ && recheck_->is_requested) recheck_.reset();
   if (recheck_ || index == cache_->get_first_index()) return;
   const BundleCache::Entry& previous = cache_->get_entry(index - 1);
   const Duration gap =
@@ -141,7 +147,7 @@ const std::string& Feed::get_suspension_reason(size_t output_index) const {
 void Feed::handle_message(const OutputEnded& ended) {
   if (!cache_) throw ProtocolError("OutputEnded precedes SubscribeAccepted");
   // The next subscription brings the end again.
-  if (recheck_) return;
+  if (recheck_ && !recheck_->is_requested) return;
   is_ended_ = true;
   is_interrupted_ = ended.is_interrupted;
   has_salvage_ = ended.has_salvage;

@@ -50,7 +50,9 @@ class Feed {
   Subscribe make_subscription(uint64_t serial);
   /// A hold time counts from when this edge reads it, so a delay on its way adds to it. Returns true if that
   /// may have happened, so that the feed should subscribe to those bundles again.
-  bool needs_hold_times() const { return recheck_ && runtime_.now() >= recheck_->time; }
+  bool needs_hold_times() const {
+    return recheck_ && !recheck_->is_requested && runtime_.now() >= recheck_->time;
+  }
   /// The latest run of duplicates, which may have advanced their release times.
   const BundleRange& get_advanced_range() const { return advanced_range_; }
   /// Releases this feed's bundles no later than the first one of `successor`.
@@ -116,6 +118,8 @@ class Feed {
   struct Recheck {
     BundleIndex first_bundle = 0;
     Instant time;
+    /// It lasts until the duplicates arrive, because a change of leader can end that subscription first.
+    bool is_requested = false;
   };
 
   static void notify_readers(ReaderList& readers);

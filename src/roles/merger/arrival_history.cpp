@@ -9,7 +9,7 @@ constexpr Duration drift_window = 2s;
 /// Late units that gain less than min_catch_up_progress in this time follow a pause.
 constexpr Duration catch_up_timeout = 2s;
 constexpr Duration min_catch_up_progress = 20ms;
-/// A longer gap between two units lowers the offset without any catching up.
+/// After longer gaps, a catch-up is unlikely to complete.
 constexpr Duration max_catch_up_gap = 500ms;
 /// An earlier unit starts no range of its own below this difference.
 constexpr Duration offset_resolution = 1ms;
@@ -37,11 +37,10 @@ std::optional<ArrivalHistory::Progress> ArrivalHistory::add_unit(const Unit& uni
   if (!is_catching_up(now)) catch_up_.reset();
   std::optional<Progress> progress;
   if (catch_up_) {
-    catch_up_->has_gap |= gap > max_catch_up_gap && offset < ranges_.back().offset - jitter_tolerance;
-    if (!catch_up_->has_gap) {
-      progress = {catch_up_->max_offset - offset, offset - catch_up_->min_offset};
-      lower_provisional_ranges(offset, now);
-    }
+    catch_up_->gap_sum = std::max(catch_up_->gap_sum + gap, 0us);
+    const Duration gapless_offset = offset + catch_up_->gap_sum;
+    progress = {catch_up_->max_offset - gapless_offset, gapless_offset - catch_up_->min_offset};
+    lower_provisional_ranges(gapless_offset, now);
   }
 
   const Duration lateness = offset - ranges_.back().offset;
@@ -110,8 +109,8 @@ std::optional<Instant> ArrivalHistory::find_arrival_time(SourceTime timestamp, I
   std::optional<Instant> result;
   for (auto range = std::ranges::lower_bound(ranges_, timestamp - max_skew, {}, &Range::last);
        range != ranges_.end() && range->start <= timestamp + max_skew; ++range) {
-    const bool is_lowered =
-        assumes_catch_up && is_catching_up(now) && !catch_up_->has_gap && range->start >= catch_up_->start;
+    const bool is_lowered = assumes_catch_up && is_catching_up(now) &&
+                            catch_up_->gap_sum <= max_catch_up_gap && range->start >= catch_up_->start;
     const Instant time(timestamp.time_since_epoch() + (is_lowered ? catch_up_->min_offset : range->offset));
     result = std::max(result.value_or(time), time);
   }

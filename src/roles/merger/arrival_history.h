@@ -13,7 +13,7 @@ namespace tracksplit {
 /// A late unit follows either a pause of the publisher or a stall on its way. Its range starts with the
 /// offset of its actual arrival, and is provisional while the following units catch up. They can lower its
 /// offset to the one before the stall, and no further. A gap in the timestamps lowers the offset without any
-/// catching up, so only the other source can show a stall after that.
+/// catching up, so it is no progress. The other source may still show the stall.
 class ArrivalHistory {
  public:
   /// A unit that is less late than this counts as on time.
@@ -60,7 +60,8 @@ class ArrivalHistory {
     Duration progress_offset{};
     Instant deadline;
     Duration max_offset{};
-    bool has_gap = false;
+    /// By which the timestamps have advanced without units since `start`.
+    Duration gap_sum{};
   };
 
   void record_late_unit(SourceTime timestamp, Duration offset, Instant now);

@@ -71,6 +71,24 @@ TEST_F(EventLoopTest, DeliversQueuedOutputInOrderAfterTheSenderIsDestroyed) {
     ASSERT_TRUE(servers[0].messages[index].message == make_text(index));
 }
 
+TEST_F(EventLoopTest, InputThatIsReadAfterAPauseGetsTheCurrentTime) {
+  for (int index = 0; index < 2; ++index) connect_and_accept().connection->send(Error{});
+  ASSERT_TRUE(run_until([&] { return !servers[0].messages.empty() && !servers[1].messages.empty(); }));
+  constexpr Duration pause = 400ms;
+  std::vector<Instant> times;
+  for (Recorder& server : servers) {
+    server.connection->set_handlers({.on_frame =
+                                         [&](const Frame&) {
+                                           times.push_back(loop.now());
+                                           if (times.size() == 1) std::this_thread::sleep_for(pause);
+                                         },
+                                     .on_close = [](const std::string&) {}});
+  }
+  for (Recorder& client : clients) client.connection->send(Error{});
+  ASSERT_TRUE(run_until([&] { return times.size() == 2; }));
+  EXPECT_GE((times[1] - times[0]) / 1ms, pause / 1ms);
+}
+
 SharedFramesPointer make_shared_frames(const std::string& text) {
   ByteQueue output;
   write_frame(output, Error{.message = text});

@@ -103,6 +103,19 @@ TEST_F(PlayoutArrivalTest, TimestampStepAfterAPauseKeepsTheDelay) {
   expect_min_hold_time(playout_delay);
 }
 
+TEST_F(PlayoutArrivalTest, SmallTimestampStepsAfterAPauseKeepTheDelay) {
+  for (const Source source : all_sources) {
+    add_units(source, 20ms, 0s, 5s);
+    add_units(source, 320ms, 5s, 8200ms);
+    add_units(source, 20ms, 8200ms);
+  }
+  observe_units([](Duration timestamp) {
+    if (timestamp < 4s || timestamp >= 8200ms) return timestamp;
+    return timestamp < 5s ? timestamp + 3s : 8s + (timestamp - 5s) / 16;
+  });
+  expect_min_hold_time(playout_delay);
+}
+
 TEST_F(PlayoutArrivalTest, BurstAfterAPauseIsHeldForHalfTheDelay) {
   for (const Source source : all_sources) add_units(source, 20ms);
   observe_units([](Duration timestamp) { return timestamp >= 4s && timestamp < 12s ? 12s : timestamp; });
