@@ -462,7 +462,13 @@ bool PublisherConnection::is_limited_by_ingest() const {
 
 void PublisherConnection::check_rates() {
   const ChannelEntry* entry = context_.directory.find_channel(stream_->get_key().channel);
-  if (entry != nullptr && entry->config) rates_.set_reserved_rates(entry->config->request.rates);
+  if (entry != nullptr && entry->config) {
+    // An operator or an earlier publisher may have reserved more than this one may send.
+    PerSource<SourceRate> allowed = entry->config->request.rates;
+    for (const Source source : all_sources)
+      allowed[source].kbps = std::min(allowed[source].kbps, access_.get_max_kbps()[source]);
+    rates_.set_reserved_rates(allowed);
+  }
   if (entry != nullptr && !entry->shed_reason.empty())
     return end_stream({.code = ErrorCode::capacity_exhausted, .message = entry->shed_reason});
   update_reading();

@@ -5,11 +5,12 @@ namespace tracksplit {
 void ReservationRaiser::raise_if_exceeded(ChannelId channel, const ChannelRequest& declared) {
   const ChannelEntry* entry = context_.directory.find_channel(channel);
   auto needed = rates_.find_needed_rates(access_.get_max_kbps());
+  const bool is_measured = needed.has_value();
   // A request for the reserved rates restores the channel's rank.
   if (!needed && entry != nullptr && entry->config && entry->exceeds_reservation)
     needed = entry->config->request.rates;
   if (!needed || context_.runtime.get_observed_time() < next_raise_time_) return;
-  if (auto error = access_.check_rates(*needed)) return on_refusal_(std::move(*error));
+  if (auto error = access_.check_rates(*needed); error && is_measured) return on_refusal_(std::move(*error));
   next_raise_time_ = Instant::max();
   ChannelRequest request = declared;
   request.rates = *needed;

@@ -143,6 +143,7 @@ FakeLog* FakeMerger::find_log(Link& link, const StreamKey& stream) {
 
 FakeClusterTest::FakeClusterTest() {
   const auto check_token = [](std::string_view channel, std::string_view token) {
+    if (token == "limited") return TokenVerdict{.grant = {.settings = {"synthetic"}, .max_kbps = {100, 64}}};
     return channel == "protected" && token != "secret" ? TokenVerdict{"wrong token"}
                                                        : TokenVerdict{.grant = {.is_unrestricted = true}};
   };

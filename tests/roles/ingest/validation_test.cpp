@@ -79,6 +79,21 @@ TEST_F(IngestValidationTest, ExcessBytesAreMeasuredAcrossConnections) {
   expect_error(*client, ErrorCode::capacity_exhausted, "more than it reserved");
 }
 
+TEST_F(IngestValidationTest, BitRateOfAGrantAppliesBelowTheReservation) {
+  RawClient& client = connect_client();
+  client.connection->send(
+      PublishRequest{.channel = make_request(), .token = "limited", .session = {.id = 7}});
+  ASSERT_TRUE(simulation.run_until([&] { return client.progress.has_value(); }, 1s));
+  state.channels.at(ChannelId{1}).config.value().request.rates.video.kbps = 1000;
+  uint64_t sequence = 0;
+  for (; sequence < 500; simulation.run_for(20ms))
+    client.connection->send(PublishUnit{make_unit(Source::video, sequence++, 250)});
+  ASSERT_FALSE(client.is_closed);
+  for (; !client.is_closed && sequence < 700; simulation.run_for(20ms))
+    client.connection->send(PublishUnit{make_unit(Source::video, sequence++, 2000)});
+  expect_error(client, ErrorCode::unauthorized, "max_video_kbps=100");
+}
+
 class SessionRateTest : public IngestValidationTest {
  protected:
   /// Closes the previous session. 80 frames are too few for a measurement.
