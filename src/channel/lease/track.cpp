@@ -198,6 +198,10 @@ void Track::handle_tick(Instant now) {
     state_ = TrackState::finished;
     return;
   }
+  if (is_renderer() && state.is_video_restart_due()) {
+    context_.effects.records.emplace_back(VideoRestartRecord{});
+    if (holder_) end_holder("the video has paused", now);
+  }
   if (has_bursty_input_) observe_input(now);
   if (has_sentences()) split_long_sentences(now);
   if (candidate_) supervise_candidate(now);

@@ -84,6 +84,7 @@ void InputState::reject_units(Source source, RejectReason reason, uint64_t end_s
 
 void InputState::apply_record(const GapRecord& record) {
   sources[record.source].gap_until = record.until;
+  if (record.source == Source::video) keeps_references = record.keeps_references;
   if (is_history_obsolete(Source::video)) gop_frame_count = 0;
 }
 
@@ -102,9 +103,14 @@ bool InputState::is_session_unknown(uint64_t id) const {
          replaced_session_ids.size() < max_replaced_session_count;
 }
 
-bool InputState::is_history_obsolete(Source source) const {
+bool InputState::is_paused(Source source) const {
   const SourceState& state = sources[source];
   return !state.last_timestamp || state.gap_until > *state.last_timestamp + max_bridged_gap;
+}
+
+bool InputState::is_history_obsolete(Source source) const {
+  const bool has_references = source == Source::video && keeps_references && gop_frame_count > 0 && !is_ended;
+  return is_paused(source) && !has_references;
 }
 
 }  // namespace tracksplit

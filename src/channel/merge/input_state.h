@@ -41,6 +41,8 @@ struct InputState {
   std::string suspension_reason;
   /// The latest one since the last unit.
   PauseRecord pause;
+  /// Of the video's latest GapRecord.
+  bool keeps_references = false;
 
   void apply_record(const SessionRecord& record);
   void apply_record(const TimestampOffsetRecord& record);
@@ -55,6 +57,8 @@ struct InputState {
   bool has_replaced_session(uint64_t id) const;
   /// True if this log has certainly never held the session.
   bool is_session_unknown(uint64_t id) const;
+  /// True if the source has no unit yet, or none for over 10 s of the other source.
+  bool is_paused(Source source) const;
   /// True if the units so far are too old to be a decoder's history for the next one.
   bool is_history_obsolete(Source source) const;
 };

@@ -78,6 +78,9 @@ void MergeState::apply_record(const Record& record, std::vector<Release>& releas
           } else if constexpr (std::is_same_v<Type, RetainedFrameRecord>) {
             buffers_.set_frame_index(value.frame.position, index);
             retained_end_ = std::max(retained_end_, value.frame.position + 1);
+          } else if constexpr (std::is_same_v<Type, VideoRestartRecord>) {
+            leases_[video_track].epoch = {};
+            outputs_.restart_video();
           } else if constexpr (std::is_same_v<Type, TermStartRecord>) {
             for (TrackLease& lease : leases_) lease.inherited_candidate = std::exchange(lease.candidate, {});
           } else if constexpr (std::is_same_v<Type, CheckpointRecord>) {
@@ -142,6 +145,12 @@ std::vector<RetainedFrameRecord> MergeState::list_retained_frames() const {
     }
   }
   return records;
+}
+
+bool MergeState::is_video_restart_due() const {
+  if (!input_.is_paused(Source::video) || input_.is_history_obsolete(Source::video)) return false;
+  const Position end = buffers_.get_units().video.get_end();
+  return get_outputs().slowest_positions.video == end && get_outputs().restart_position != end;
 }
 
 bool MergeState::is_checkpoint_due() const {

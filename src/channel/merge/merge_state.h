@@ -58,6 +58,8 @@ class MergeState {
 
   /// Returns the records that repeat the frames which are buffered only as references.
   std::vector<RetainedFrameRecord> list_retained_frames() const;
+  /// True if the video has paused and keeps its references, and no VideoRestartRecord lets viewers join yet.
+  bool is_video_restart_due() const;
   bool is_checkpoint_due() const;
   /// Returns the record to append as the next entry.
   CheckpointRecord create_checkpoint(LogIndex commit_index = {}) const;

@@ -134,16 +134,17 @@ SourceTime OutputMerger::get_bundle_time(const TrackBuffers& buffers, BundleInde
 VideoRelease OutputMerger::build_video(const TrackBuffers& buffers, BundleIndex bundle) const {
   VideoRelease release{.bundle = bundle, .timestamp = get_bundle_time(buffers, bundle)};
   const Position position = get_bundle_start(bundle).video;
+  const bool is_restart = position == progress_.restart_position;
   if (position == bundle_ends_[bundle].video) {
     // Once the buffers hold no earlier frame, the next one is a keyframe.
-    release.is_join_point = position == buffers.get_first_frame();
+    release.is_join_point = is_restart || position == buffers.get_first_frame();
     return release;
   }
 
   OutputUnit frame = buffers.get_output(video_track, position);
   // A frame that lacks only its analysis is not raw: the renderer has concealed it.
   release.is_private = frame.epochs.back() == Epoch{} && config_.tracks[video_track].stage.privacy;
-  release.video.frames = buffers.list_reference_frames(position);
+  release.video.frames = buffers.list_reference_frames(position, is_restart);
   release.video.frames.push_back(std::move(frame));
   release.is_join_point = release.video.frames.front().unit.has_flag(unit_flags::keyframe);
   return release;

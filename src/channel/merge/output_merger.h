@@ -36,12 +36,15 @@ struct OutputCursor {
 
 /// How far the outputs have come.
 struct OutputProgress {
+  static constexpr size_t base_field_count = 5;
   std::vector<OutputCursor> outputs;
   /// Where the slowest output's next bundle starts.
   PerSource<Position> slowest_positions;
   SourceTime slowest_time;
   BundleIndex last_join_bundle = 0;
   bool is_finished = false;
+  /// Of the frame after the latest VideoRestartRecord.
+  std::optional<Position> restart_position;
 };
 
 /// Releases each output's bundles as the watermarks of that output's own tracks pass them.
@@ -65,6 +68,8 @@ class OutputMerger {
 
   /// Pairs the units that have arrived.
   void plan_bundles(const TrackBuffers& buffers, const InputState& input);
+  /// The outputs have released all frames.
+  void restart_video() { progress_.restart_position = progress_.slowest_positions.video; }
   void release_bundles(const TrackBuffers& buffers, std::vector<Release>& releases);
 
  private:

@@ -168,7 +168,7 @@ void TrackBuffers::mark_missing_analysis(OutputUnit& output, TrackIndex track, P
   if (output.fallback_reason != FallbackReason::none) output.unit.flags |= unit_flags::fallback;
 }
 
-std::vector<OutputUnit> TrackBuffers::list_reference_frames(Position position) const {
+std::vector<OutputUnit> TrackBuffers::list_reference_frames(Position position, bool is_restart) const {
   std::vector<OutputUnit> frames;
   const DecisionRecord& decision = decisions_[video_track][position];
   const auto add_frame = [&](Position earlier) -> Unit& {
@@ -177,7 +177,8 @@ std::vector<OutputUnit> TrackBuffers::list_reference_frames(Position position) c
   };
   if (decision.fallback_reason != FallbackReason::none) {
     const Position start = find_decode_start(Source::video, position);
-    if (start == position || decisions_[video_track][position - 1].fallback_reason != FallbackReason::none)
+    if (start == position ||
+        (!is_restart && decisions_[video_track][position - 1].fallback_reason != FallbackReason::none))
       return frames;
     for (Position earlier = start; earlier < position; ++earlier) {
       add_frame(earlier).flags |= unit_flags::decode_only | unit_flags::fallback;

@@ -71,8 +71,8 @@ class TrackBuffers {
   Analysis get_analysis(TrackIndex track, Position position) const;
   OutputUnit get_output(TrackIndex track, Position position) const;
   /// The decode-only frames that a viewer needs before the video output at `position`, where that continues
-  /// another bitstream than the frame before it.
-  std::vector<OutputUnit> list_reference_frames(Position position) const;
+  /// another bitstream than the frame before it. With `is_restart`, viewers may lack that frame.
+  std::vector<OutputUnit> list_reference_frames(Position position, bool is_restart) const;
   const DecisionRecord& get_decision(TrackIndex track, Position position) const {
     return decisions_[track][position];
   }

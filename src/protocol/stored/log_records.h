@@ -67,8 +67,12 @@ struct RejectionRecord {
 
 /// No further unit of `source` has a timestamp below `until`.
 struct GapRecord {
+  static constexpr size_t base_field_count = 2;
   Source source = Source::video;
   SourceTime until;
+  /// The frames since the last keyframe stay references however long the video's gap becomes. Only mergers of
+  /// peer protocol 4 apply it.
+  bool keeps_references = false;
 };
 
 struct ReferenceResult {
@@ -150,12 +154,16 @@ struct RetainedFrameRecord {
   std::vector<DecisionRecord> decisions;
 };
 
+/// Ends the lease of the paused video track. Its next frame is then output without earlier ones, so viewers
+/// can join until then. It follows only a GapRecord with `keeps_references`.
+struct VideoRestartRecord {};
+
 /// The order of alternatives is part of the stored format: add new ones at the end. A record of a later
 /// release is stored and replicated, and has no effect.
 using Record = std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord,
                             TimestampOffsetRecord, UnitRecord, RejectionRecord, GapRecord, GrantRecord,
                             DecisionRecord, EndRecord, BarrierRecord, UnknownAlternative, CandidateRecord,
-                            SuspensionRecord, PauseRecord, RetainedFrameRecord>;
+                            SuspensionRecord, PauseRecord, RetainedFrameRecord, VideoRestartRecord>;
 
 struct LogEntry {
   Term term{};

@@ -52,6 +52,7 @@ class ChannelLeader {
   bool process_input(bool can_admit);
   /// Call it periodically.
   void retain_frames(const Directory& directory) {
+    if (!input_.keeps_references() && can_all_mergers_replay(directory)) input_.enable_kept_references();
     for (RetainedFrameRecord& record : frame_retention_.take_due_records(state_, directory))
       append(std::move(record));
   }

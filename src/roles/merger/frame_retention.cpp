@@ -18,14 +18,14 @@ uint64_t estimate_audio_size(const ChannelConfig& config, Duration duration) {
          (uint64_t{rate.kbps} * (duration / 1ms) / 8 + entry_overhead * (duration / rate.unit_interval));
 }
 
+}  // namespace
+
 bool can_all_mergers_replay(const Directory& directory) {
   return std::ranges::all_of(directory.get_nodes(), [](const auto& item) {
     const NodeEntry& node = item.second;
     return node.role != Role::merger || node.state == NodeState::lost || node.protocol_version >= 4;
   });
 }
-
-}  // namespace
 
 std::vector<RetainedFrameRecord> FrameRetention::take_due_records(const MergeState& state,
                                                                   const Directory& directory) {

@@ -5,6 +5,9 @@
 
 namespace tracksplit {
 
+/// True if every merger applies the records that keep frames as references.
+bool can_all_mergers_replay(const Directory& directory);
+
 /// Decides when a leader repeats the frames since the last keyframe. A replay starts at that keyframe, so a
 /// slide show would otherwise keep minutes of audio and its results in the log and in memory.
 class FrameRetention {

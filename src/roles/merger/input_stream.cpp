@@ -302,8 +302,7 @@ void InputStream::log_timestamp_offset(const Unit& first_unit) {
 
 bool InputStream::log_takeover_offset() {
   const auto& units = publisher_->waiting_units;
-  if (input_.has_session_offset || units.front().source != Source::audio ||
-      input_.is_history_obsolete(Source::video))
+  if (input_.has_session_offset || units.front().source != Source::audio || input_.is_paused(Source::video))
     return true;
   for (uint64_t index = units.get_first(); index < units.get_end(); ++index) {
     if (units[index].source != Source::video) continue;
@@ -319,17 +318,21 @@ bool InputStream::log_takeover_offset() {
 bool InputStream::log_references(const Unit& unit) {
   if (unit.source != Source::video || has_video_started()) return true;
   if (!unit.has_flag(unit_flags::keyframe) && input_.gop_frame_count == 0) {
-    if (timeline_.session_id != input_.session_id || !references_.is_complete_before(unit.sequence))
-      return runtime_.now() >= publisher_->reference_deadline;
+    if (!has_references_of(unit.sequence)) return runtime_.now() >= publisher_->reference_deadline;
     log_timestamp_offset(unit);
-    for (Unit frame : references_.get_frames()) {
-      frame.flags |= unit_flags::decode_only;
-      frame.timestamp += input_.timestamp_offset;
-      append_(UnitRecord{state_.get_buffers().get_units().video.get_end(), std::move(frame)});
-    }
+    append_references();
   }
   references_ = {};
   return true;
+}
+
+void InputStream::append_references() {
+  const ReferenceFrames references = std::exchange(references_, {});
+  for (Unit frame : references.get_frames()) {
+    frame.flags |= unit_flags::decode_only;
+    frame.timestamp += input_.timestamp_offset;
+    append_(UnitRecord{state_.get_buffers().get_units().video.get_end(), std::move(frame)});
+  }
 }
 
 Duration InputStream::get_tolerated_step() const {
@@ -431,7 +434,16 @@ void InputStream::log_gap_of_other_source(Source source, SourceTime timestamp, D
 // The last unit's duration rules out nothing: the next unit may start before that has passed.
 void InputStream::log_gap(Source source, SourceTime until) {
   const SourceState& state = input_.sources[source];
-  if (until > state.gap_until && until > state.last_timestamp) append_(GapRecord{source, until});
+  if (until > state.gap_until && until > state.last_timestamp) append_gap(source, until);
+}
+
+void InputStream::append_gap(Source source, SourceTime until) {
+  const bool keeps_frames = source == Source::video && keeps_references();
+  // References cannot follow the first bundle without video, so a video that has paused gets them now.
+  if (keeps_frames && !has_video_started() && input_.has_session_offset && input_.gop_frame_count == 0 &&
+      has_references_of(input_.sources.video.next_sequence))
+    append_references();
+  append_(GapRecord{source, until, keeps_frames});
 }
 
 void InputStream::queue_progress() {
@@ -506,7 +518,7 @@ void InputStream::log_gaps_after_last_units() {
     if (!last_timestamp) continue;
     const Source other = get_other_source(source);
     const SourceTime until = *last_timestamp + max_skew + 1us;
-    if (until > input_.sources[other].gap_until) append_(GapRecord{other, until});
+    if (until > input_.sources[other].gap_until) append_gap(other, until);
   }
 }
 

@@ -45,6 +45,9 @@ class InputStream {
   void follow_entry(const ChannelEntry& entry);
   /// Fills in the fields about the timeline and its end.
   void describe_timeline(ChannelReport& report) const;
+  /// Delta frames may then follow a video pause of any length. See GapRecord::keeps_references.
+  void enable_kept_references() { can_keep_references_ = true; }
+  bool keeps_references() const { return can_keep_references_ || input_.keeps_references; }
   bool has_publisher() const { return publisher_.has_value(); }
   NodeId get_ingest() const { return publisher_ ? publisher_->link->get_peer() : NodeId::none; }
   void prefetch_members() const {
@@ -128,6 +131,10 @@ class InputStream {
   Duration get_tolerated_step() const;
   /// Logs the references of an incarnation's first frame. Returns false if `unit` must wait for them.
   bool log_references(const Unit& unit);
+  bool has_references_of(uint64_t sequence) const {
+    return timeline_.session_id == input_.session_id && references_.is_complete_before(sequence);
+  }
+  void append_references();
   void log_timestamp_offset(const Unit& first_unit);
   /// Disconnects the publisher and returns false if `unit` is not after the previous one of its session.
   bool check_timestamp_order(const Unit& unit);
@@ -135,6 +142,7 @@ class InputStream {
   bool admit_unit(Unit unit);
   /// Does nothing if the log already rules out the units before `until`.
   void log_gap(Source source, SourceTime until);
+  void append_gap(Source source, SourceTime until);
   void log_gap_of_other_source(Source source, SourceTime timestamp, Duration elapsed);
   /// Lets the last unit of each source form a bundle without a later unit of the other.
   void log_gaps_after_last_units();
@@ -175,6 +183,7 @@ class InputStream {
   /// See EndInput::reason.
   std::string end_reason_;
   ReferenceFrames references_;
+  bool can_keep_references_ = false;
   PerSource<SourceActivity> activity_;
   Instant last_unit_time_;
   /// Until then, it is unknown for how long the stream has paused without a leader.

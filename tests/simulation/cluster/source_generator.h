@@ -29,6 +29,9 @@ class SourceGenerator {
 
   /// Captures nothing for `duration`, and then continues with the next timestamps.
   void pause_capture(Duration duration) { start_time_ += duration; }
+  /// Emits no frame for `duration`, while the audio continues. The next frame is a keyframe only if one is
+  /// due.
+  void pause_video(Duration duration) { next_offsets_.video += duration; }
   void step_timestamps(Duration step) { timestamp_step_ += step; }
   /// During `on_unit`: how long ago the unit was captured.
   Duration get_unit_age() const { return unit_age_; }
