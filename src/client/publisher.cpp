@@ -100,7 +100,7 @@ class Publisher::Impl {
 
   void send_unit(const Unit& unit) {
     connection_.send(PublishUnit{unit});
-    references_.record_sent_unit(unit);
+    references_.record_sent_unit(unit, options_.channel.format);
     first_unsent_sequence_[unit.source] = unit.sequence + 1;
   }
 

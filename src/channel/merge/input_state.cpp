@@ -40,7 +40,7 @@ void InputState::apply_record(const UnitRecord& record) {
     // The reference frames count as a group of pictures only once the last of them is logged, because a
     // leader may fail after it has replicated only some.
     if (unit.sequence + 1 == source.next_sequence) gop_frame_count = to_integer(record.position) + 1;
-    gop_size += unit.payload.size();
+    gop_size = (unit.has_flag(unit_flags::keyframe) ? 0 : gop_size) + unit.payload.size();
     return;
   }
   suspension_reason.clear();

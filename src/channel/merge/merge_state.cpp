@@ -89,6 +89,11 @@ void MergeState::apply_record(const Record& record, std::vector<Release>& releas
           }
         },
         record);
+    if (const auto* unit = std::get_if<UnitRecord>(&record);
+        unit != nullptr && unit->unit.has_flag(unit_flags::decode_only) && input_.gop_frame_count != 0) {
+      // The references may include earlier groups of pictures, as history.
+      input_.gop_frame_count = unit->position + 1 - buffers_.find_decode_start(Source::video, unit->position);
+    }
     outputs_.plan_bundles(buffers_, input_);
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/core/reference_frames.h"
 #include "channel/merge/silence.h"
 
 namespace tracksplit {
@@ -9,8 +10,6 @@ namespace {
 
 /// Primes an audio decoder, filter and encoder, so that a new lease continues the signal.
 constexpr uint64_t audio_warm_up_count = 4;
-/// Covers the 600 ms for which face blur follows a lost face, and the interval of its scans.
-constexpr Duration video_history_duration = 750ms;
 
 /// Returns `first` if no later frame up to `position` is a keyframe.
 Position find_keyframe(const SlidingWindow<LoggedUnit, Position>& frames, Position first, Position position) {
@@ -112,10 +111,11 @@ Position TrackBuffers::find_decode_start(Source source, Position position) const
 
 Position TrackBuffers::find_history_start(Position position) const {
   const auto& frames = units_.video;
-  if (config_.request.format != MediaFormat::h264_aac || frames.empty() || position <= frames.get_first())
+  const Duration history_duration = get_video_history_duration(config_.request.format);
+  if (history_duration == 0us || frames.empty() || position <= frames.get_first())
     return find_decode_start(Source::video, position);
   position = std::min(position, frames.get_end() - 1);
-  const SourceTime start_time = frames[position].unit.timestamp - video_history_duration;
+  const SourceTime start_time = frames[position].unit.timestamp - history_duration;
   while (position > frames.get_first() && frames[position - 1].unit.timestamp >= start_time) --position;
   return find_keyframe(frames, frames.get_first(), position);
 }

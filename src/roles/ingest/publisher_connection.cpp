@@ -146,7 +146,8 @@ bool PublisherConnection::resume_at(const Unit& unit) {
 }
 
 void PublisherConnection::keep_reference(const Unit& unit) {
-  if (unit.source == Source::video) references_->add_frame(unit);
+  if (unit.source == Source::video)
+    references_->add_frame(unit, get_video_history_duration(request_.channel.format));
 }
 
 void PublisherConnection::handle_message(PublishEnd&&) {

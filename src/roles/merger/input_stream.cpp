@@ -175,7 +175,7 @@ void InputStream::open_input(Link& link, const OpenInput& message) {
 void InputStream::handle_message(Link& /*link*/, const ReferenceFrame& message) {
   if (has_video_started() || message.unit.source != Source::video) return;
   if (message.session_id != timeline_.session_id) return;
-  references_.add_frame(message.unit);
+  references_.add_frame(message.unit, get_video_history_duration(state_.get_config().request.format));
   // A group of pictures can take longer than the timeout to arrive.
   if (publisher_) publisher_->reference_deadline = runtime_.now() + reference_timeout;
 }
@@ -317,18 +317,24 @@ bool InputStream::log_takeover_offset() {
 
 bool InputStream::log_references(const Unit& unit) {
   if (unit.source != Source::video || has_video_started()) return true;
-  if (!unit.has_flag(unit_flags::keyframe) && input_.gop_frame_count == 0) {
-    if (!has_references_of(unit.sequence)) return runtime_.now() >= publisher_->reference_deadline;
+  const Duration history_duration = get_video_history_duration(state_.get_config().request.format);
+  const bool is_keyframe = unit.has_flag(unit_flags::keyframe);
+  if ((!is_keyframe || history_duration > 0us) && input_.gop_frame_count == 0) {
+    const bool is_due = runtime_.now() >= publisher_->reference_deadline;
+    if (!has_references_of(unit.sequence)) return is_due;
+    const std::span<const Unit> frames = references_.find_frames_before(unit.sequence);
+    if (!is_due && frames.front().timestamp + history_duration > unit.timestamp) return false;
+    if (is_keyframe && frames.back().timestamp + history_duration < unit.timestamp) return true;
     log_timestamp_offset(unit);
-    append_references();
+    append_references(unit.sequence);
   }
   references_ = {};
   return true;
 }
 
-void InputStream::append_references() {
+void InputStream::append_references(uint64_t sequence) {
   const ReferenceFrames references = std::exchange(references_, {});
-  for (Unit frame : references.get_frames()) {
+  for (Unit frame : references.find_frames_before(sequence)) {
     frame.flags |= unit_flags::decode_only;
     frame.timestamp += input_.timestamp_offset;
     append_(UnitRecord{state_.get_buffers().get_units().video.get_end(), std::move(frame)});
@@ -442,7 +448,7 @@ void InputStream::append_gap(Source source, SourceTime until) {
   // References cannot follow the first bundle without video, so a video that has paused gets them now.
   if (keeps_frames && !has_video_started() && input_.has_session_offset && input_.gop_frame_count == 0 &&
       has_references_of(input_.sources.video.next_sequence))
-    append_references();
+    append_references(input_.sources.video.next_sequence);
   append_(GapRecord{source, until, keeps_frames});
 }
 

@@ -134,7 +134,7 @@ class InputStream {
   bool has_references_of(uint64_t sequence) const {
     return timeline_.session_id == input_.session_id && references_.is_complete_before(sequence);
   }
-  void append_references();
+  void append_references(uint64_t sequence);
   void log_timestamp_offset(const Unit& first_unit);
   /// Disconnects the publisher and returns false if `unit` is not after the previous one of its session.
   bool check_timestamp_order(const Unit& unit);

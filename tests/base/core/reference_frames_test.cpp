@@ -26,6 +26,23 @@ TEST(ReferenceFrames, AnyMissingFrameMakesItIncomplete) {
   EXPECT_FALSE(collect_frames({10, 11}).is_complete_before(13));
 }
 
+TEST(ReferenceFrames, KeepsTheHistoryUnlessThatExceedsTheLimits) {
+  ReferenceFrames references;
+  const auto add_frames = [&](uint64_t first, uint64_t end, const Bytes& payload = {}) {
+    for (uint64_t sequence = first; sequence < end; ++sequence) {
+      references.add_frame({.flags = sequence % 10 == 0 ? unit_flags::keyframe : uint8_t{0},
+                            .sequence = sequence,
+                            .timestamp = SourceTime(100ms * sequence),
+                            .payload = payload},
+                           750ms);
+    }
+    return references.find_frames_before(end).front().sequence;
+  };
+  EXPECT_EQ(add_frames(0, 28), 10);
+  EXPECT_EQ(add_frames(28, 29), 20);
+  EXPECT_EQ(add_frames(29, 44, Bytes::allocate(max_payload_size)), 40);
+}
+
 TEST(ReferenceFrames, IsBounded) {
   ReferenceFrames references = collect_frames({0});
   const Bytes payload = Bytes::copy_from(std::string(max_payload_size, 'x'));

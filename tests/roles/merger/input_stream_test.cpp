@@ -451,6 +451,44 @@ TEST_F(SuccessorTest, ReferencesMayHaveTheSizeOfAGroupOfPictures) {
   EXPECT_EQ(get_last_timestamp(), SourceTime(8600ms));
 }
 
+/// The parameter is the sequence of the keyframe after that at 60.
+class VideoHistoryTest : public SuccessorTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  VideoHistoryTest() { log.config.request.format = MediaFormat::h264_aac; }
+
+  void send_references(uint64_t first, uint64_t end) {
+    for (uint64_t sequence = first; sequence < end; ++sequence) {
+      input.handle_message(
+          link, ReferenceFrame{.session_id = 1, .unit = make_frame(sequence, get_flags(sequence))});
+    }
+    input.admit_units();
+  }
+  static uint8_t get_flags(uint64_t sequence) {
+    return sequence == 30 || sequence == 60 || sequence == GetParam() ? unit_flags::keyframe : 0;
+  }
+};
+
+TEST_P(VideoHistoryTest, FirstLeaseReplaysTheHoldTimeOfALostFace) {
+  send_first_frame(1, get_flags(90));
+  send_references(GetParam(), 90);
+  send_references(30, GetParam());
+  const TrackBuffers& buffers = log.state.get_buffers();
+  ASSERT_EQ(get_last_timestamp(), SourceTime(8600ms));
+  const Position start = buffers.find_replay_start(video_track, buffers.get_watermark(video_track));
+  EXPECT_EQ(buffers.get_units().video[start].unit.sequence, 60);
+  EXPECT_EQ(log.state.get_input().gop_frame_count, 91 - GetParam());
+}
+
+TEST_P(VideoHistoryTest, VideoContinuesIfTheHistoryNeverArrives) {
+  send_first_frame(1, get_flags(90));
+  send_references(GetParam(), 90);
+  tick_for(400ms);
+  input.admit_units();
+  EXPECT_EQ(get_last_timestamp(), SourceTime(8600ms));
+}
+
+INSTANTIATE_TEST_SUITE_P(Keyframes, VideoHistoryTest, testing::Values(80, 90));
+
 TEST_F(SuccessorTest, TimestampBeforeTheEndOfThePredecessorIsRefused) {
   entry.previous_end.last_timestamps.video = SourceTime(8600ms);
   input.follow_entry(entry);
