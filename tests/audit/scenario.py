@@ -253,7 +253,10 @@ class Scenario:
             async with asyncio.timeout(PROGRESS_TIMEOUT_S):
                 nodes = (await self.cluster.get_replica_sets(incarnation))[incarnation][:2]
             outage = self.tasks.create_task(self.inject_fault("kill", nodes, OUTAGE_DURATION_S))
-            await asyncio.sleep(0.5)
+            entries, _ = await asyncio.gather(self.cluster.query_json("channel", "list"), asyncio.sleep(0.5))
+            had_moved = any(each["incarnation"] == incarnation
+                            and (each["retiring"] or any(node.name not in each["replicas"] for node in nodes))
+                            for each in entries["channels"])
             for restarted_channel in restarted_channels:
                 self.log_step(f"restart the encoder of {restarted_channel}")
                 self.publishers[restarted_channel].abandon_session()
@@ -262,7 +265,9 @@ class Scenario:
             await self.wait_for_processed_output()
             if len(self.cluster.nodes["merger"]) == 3 or publisher.request.resumed_incarnation > incarnation:
                 return
-        raise RuntimeError(f"no new incarnation after {OUTAGE_ATTEMPT_COUNT} outages: {channel=}")
+            if not had_moved:
+                raise RuntimeError(f"no new incarnation after the loss of two replicas: {channel=}")
+        raise RuntimeError(f"a replica moved before each of {OUTAGE_ATTEMPT_COUNT} outages: {channel=}")
 
     async def fail_nodes_without_coordinators(self) -> None:
         """Output must resume while every coordinator, and one node of each other role, is still down."""

@@ -62,6 +62,17 @@ class DashboardClusterTest(DashboardTestCase, ClusterTestCase):
         # The successor's first answer comes before any merger could have registered with it.
         self.assertEqual(self.run_query("status")["channels_by_problem"]["no_quorum"], ["news"])
 
+    def test_ended_channel_keeps_its_viewer_during_the_playout_delay(self) -> None:
+        self.start_cluster()
+        self.start_publisher("news", "--playout-delay-ms=30000")
+        self.wait_for_condition("news", "healthy")
+        edge = next(node for node in self.run_query("node", "list")["nodes"] if node["role"] == "edge")
+        self.cluster.run_command("channel", "end", "news")
+        self.wait_for_condition("news", "playing_out")
+        self.start_process(PROGRAM, "watch", "news", "--languages=es", f"--edges={edge['client_address']}")
+        self.open_dashboard(f"http://{self.cluster.get_addresses('admin')['coordinator-0']}/")
+        self.wait_for_text("#summary", "1 viewers")
+
     def test_hung_coordinator_is_marked_and_the_others_are_offered(self) -> None:
         self.start_cluster()
         name = self.find_active_coordinator()

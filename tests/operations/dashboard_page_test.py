@@ -14,7 +14,7 @@ from dashboard_driver import DashboardTestCase
 ROOT_DIRECTORY = Path(__file__).parents[2]
 SCHEMAS = json.loads((ROOT_DIRECTORY / "src/app/admin/openapi.json").read_text())["components"]["schemas"]
 PROBLEMS = SCHEMAS["Channel"]["properties"]["problems"]["items"]["enum"]
-CONDITIONS = [*PROBLEMS, "unknown", "starting", "healthy", "stopping", "stopped", "ended"]
+CONDITIONS = [*PROBLEMS, "unknown", "starting", "healthy", "playing_out", "stopping", "stopped", "ended"]
 LONG_NAME = "W" * 128
 
 
@@ -97,7 +97,7 @@ class DashboardPageTest(DashboardTestCase):
 
     def test_each_condition_has_its_colour(self) -> None:
         expected = dict.fromkeys(CONDITIONS, "muted") | dict.fromkeys([*PROBLEMS, LONG_NAME], "bad") | {
-            "lagging": "warning", "under_replicated": "warning", "healthy": "good"}
+            "lagging": "warning", "under_replicated": "warning", "healthy": "good", "playing_out": "good"}
         cells = self.query_elements("#overview a", "[element.dataset.key, element.className]")
         self.assertEqual(dict(cells), expected)
         self.assertEqual(self.query_elements("#channels .badge")[0], "no quorum")

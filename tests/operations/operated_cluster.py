@@ -36,10 +36,14 @@ class ClusterTestCase(unittest.TestCase):
 
         return wait_until(try_query, " ".join(arguments))
 
-    def start_publisher(self, channel: str) -> subprocess.Popen[bytes]:
+    def start_publisher(self, channel: str, *options: str) -> subprocess.Popen[bytes]:
         ingest = next(node for node in self.run_query("node", "list")["nodes"] if node["role"] == "ingest")
-        return self.start_process(PROGRAM, "publish", channel, "--video-kbps=100",
+        return self.start_process(PROGRAM, "publish", channel, "--video-kbps=100", *options,
                                   f"--ingests={ingest['client_address']}")
+
+    def wait_for_condition(self, channel: str, condition: str) -> None:
+        wait_until(lambda: channel in self.run_query("status")["channels_by_condition"].get(condition, []),
+                   condition)
 
     def wait_for_diagnosis(self, channel: str, text: str) -> Any:
         def find_diagnosis() -> Any:

@@ -7,7 +7,7 @@ export const CONDITION_CLASSES = {
   no_quorum: "bad", stalled: "bad", suspended: "bad", no_input: "bad", no_edge: "bad",
   falling_behind: "bad", no_picture: "bad", no_audio: "bad",
   fallback: "bad", lagging: "warning", under_replicated: "warning", unknown: "muted", starting: "muted",
-  healthy: "good", stopping: "muted", stopped: "muted", ended: "muted",
+  healthy: "good", playing_out: "good", stopping: "muted", stopped: "muted", ended: "muted",
 };
 const NODE_CLASSES = {
   up: "good", active: "good", standby: "muted", drained: "muted", down: "bad", lost: "bad", unreachable: "bad",

@@ -212,7 +212,11 @@ void Track::grant_candidate(Position start, Instant now) {
   if (previous_node != NodeId::none && previous_node != candidate_->get_node()) {
     constexpr size_t max_recent_move_count = 16;
     if (context_.recent_moves.size() == max_recent_move_count) context_.recent_moves.pop_front();
-    context_.recent_moves.push_back({index_, previous_node, candidate_->get_node(), last_lease_end_, now});
+    // Such a lease may have ended long ago, so the move must not look like a new failure.
+    const bool ends_fallback = !holder_ && is_last_decision_fallback_;
+    context_.recent_moves.push_back(
+        {index_, previous_node, candidate_->get_node(),
+         ends_fallback ? "end of a fallback; earlier: " + last_lease_end_ : last_lease_end_, now});
   }
 
   // One fallback marks lost words: the rest of the old lease's sentence, or those that a candidate which

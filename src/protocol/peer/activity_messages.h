@@ -1,7 +1,7 @@
 #pragma once
 
-// What mergers and ingests observe of their channels. The coordinator derives each channel's condition and
-// the cluster's events from it, and bases no decision on it.
+// What mergers, ingests and edges observe of their channels. The coordinator derives each channel's condition
+// and the cluster's events from it, and bases no decision on it.
 
 #include "base/core/bundle.h"
 #include "base/core/picture_size.h"
@@ -88,9 +88,16 @@ struct StorageActivity {
   bool is_congested = false;
 };
 
+/// The viewers of a log that an edge has read to its end, and so no longer reports to the leader.
+struct EndedAudience {
+  ChannelId channel = ChannelId::none;
+  uint32_t viewer_count = 0;
+};
+
 /// Sent every activity_report_interval.
 struct ReportActivity {
   static constexpr MessageType type = 230;
+  static constexpr size_t base_field_count = 5;
   std::vector<OutputActivity> outputs;
   std::vector<PublisherActivity> publishers;
   /// Since the previous report.
@@ -99,6 +106,8 @@ struct ReportActivity {
   std::optional<StorageActivity> storage;
   /// Since the previous report.
   std::vector<PublisherRefusal> refusals;
+  /// Edges only.
+  std::vector<EndedAudience> ended_audiences;
 };
 
 }  // namespace tracksplit

@@ -56,7 +56,8 @@ class Edge::Impl {
                          },
                      .on_channel_change = [this](ChannelId id) { handle_channel_change(id); },
                      .get_load = [this] { return get_load(); },
-                     .on_block_change = [this] { handle_block_change(); }});
+                     .on_block_change = [this] { handle_block_change(); },
+                     .measure_activity = [this] { return measure_activity(); }});
     publish_access_rules();
     publish_other_edges();
   }
@@ -182,6 +183,15 @@ class Edge::Impl {
 
   std::string get_http_address() const {
     return options_.http_address.empty() ? "" : options_.node.get_advertised_address(options_.http_address);
+  }
+
+  ReportActivity measure_activity() const {
+    ReportActivity report;
+    for (const auto& [id, channel] : directory_.get_channels()) {
+      const Feed* feed = channel.state == ChannelState::ended ? feeds_.find_live_feed(id) : nullptr;
+      if (feed != nullptr && feed->is_ended()) report.ended_audiences.push_back({id, feed->count_viewers()});
+    }
+    return report;
   }
 
   NodeLoad get_load() const {

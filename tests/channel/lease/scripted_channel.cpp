@@ -47,6 +47,10 @@ std::string ScriptedChannel::run_command(const std::string& command) {
     log_->config.parameter_change.tracks.clear();
   } else if (name == "elect") {
     elect_leader();
+  } else if (name == "moves") {
+    for (const LeaseMove& move : table_->get_recent_moves())
+      add_line(fmt::format("moved from node {} to {}: {}", to_integer(move.from), to_integer(move.to),
+                           move.reason));
   } else if (name == "report") {
     add_line(fmt::format("is_started={} has_exhausted_pool={}", table_->is_started(),
                          table_->find_exhausted_pool().has_value()));

@@ -24,6 +24,7 @@ namespace tracksplit {
 ///   break NODE                                      the node answers each later offer with a stage error
 ///   viewers COUNT
 ///   report                                          prints what the leader reports about the channel's start
+///   moves                                           prints the recent moves, as the events name them
 ///   change VERSION, confirm, withdraw               the coordinator's steps of a ParameterChange
 ///   elect                                           replaces the leader
 class ScriptedChannel {

@@ -128,6 +128,7 @@ ReportActivity ControlPlaneTest::measure_activity(TestNode& node) const {
   for (const auto& [id, leader] : leaders_) {
     if (leader.second == node.entry.id) report.outputs.emplace_back(output_activity_).channel = id;
   }
+  if (node.entry.role == Role::edge) report.ended_audiences = ended_audiences_;
   return report;
 }
 

@@ -92,6 +92,8 @@ class ControlPlaneTest : public testing::Test {
   std::function<void(ChannelReport&)> edit_report_;
   /// What the leader of each channel reports.
   OutputActivity output_activity_{.input_age = 0us, .output_age = 0us};
+  /// What each edge reports.
+  std::vector<EndedAudience> ended_audiences_;
   /// The webhook's receiver, which returns the cause of a failure; may be null.
   std::function<std::string(const EventPage&)> receive_events_;
 

@@ -48,6 +48,12 @@ void ChannelHealth::add_report(PublisherActivity publisher, NodeId ingest, Insta
   publisher_report_time_ = now;
 }
 
+void ChannelHealth::set_replicas(ReplicaHealth replicas, Instant now) {
+  replicas_ = std::move(replicas);
+  under_replication_start_ =
+      replicas_.is_under_replicated ? std::optional(under_replication_start_.value_or(now)) : std::nullopt;
+}
+
 bool ChannelHealth::has_backlog() const { return publisher_ && publisher_->backlog > max_normal_lag; }
 
 std::optional<ChannelProblem> ChannelHealth::detect_outage(Instant now) {
@@ -107,6 +113,13 @@ Duration ChannelHealth::get_lost_time() const {
   return std::max(drift_detectors_[0].get_lost_time(), drift_detectors_[1].get_lost_time());
 }
 
+std::string ChannelHealth::describe_outage(Duration playout_delay) const {
+  if (!output_age_) return "no output";
+  if (*output_age_ >= playout_delay) return "no output for " + format_seconds(*output_age_);
+  return fmt::format("no new output for {}, and the playout delay holds {} more",
+                     format_seconds(*output_age_), format_seconds(playout_delay - *output_age_));
+}
+
 std::string ChannelHealth::explain_stall() const {
   if (!replicas_.congested_mergers.empty())
     return fmt::format("the disk is full or too slow on {}", fmt::join(replicas_.congested_mergers, ", "));
@@ -127,7 +140,7 @@ std::string ChannelHealth::explain_missing_picture() const {
 }
 
 std::string ChannelHealth::explain_problem(ChannelProblem problem, const ChannelConfig& config) const {
-  const std::string outage = output_age_ ? "no output for " + format_seconds(*output_age_) : "no output";
+  const std::string outage = describe_outage(config.request.playout_delay);
   switch (problem) {
     case ChannelProblem::no_quorum:
       return fmt::format("{}: the log has no quorum without {}", outage,

@@ -50,7 +50,7 @@ class ChannelHealth {
 
   void add_report(const OutputActivity& output, Instant now);
   void add_report(PublisherActivity publisher, NodeId ingest, Instant now);
-  void set_replicas(ReplicaHealth replicas) { replicas_ = std::move(replicas); }
+  void set_replicas(ReplicaHealth replicas, Instant now);
   void set_has_edge(bool has_edge) { has_edge_ = has_edge; }
   /// Forgets a publisher that is no longer reported, and recomputes the problems.
   void update_problems(Instant now);
@@ -62,6 +62,11 @@ class ChannelHealth {
   }
   /// Returns one sentence with the cause of a current problem.
   std::string explain_problem(ChannelProblem problem, const ChannelConfig& config) const;
+
+  /// Zero while three replicas run.
+  Duration get_under_replication_time(Instant now) const {
+    return now - under_replication_start_.value_or(now);
+  }
 
   /// Null unless a leader has reported lately.
   const OutputActivity* get_output() const { return is_reported_ ? &output_ : nullptr; }
@@ -78,11 +83,13 @@ class ChannelHealth {
   /// The publisher's units wait for the cluster.
   bool has_backlog() const;
   Duration get_lost_time() const;
+  std::string describe_outage(Duration playout_delay) const;
   std::string explain_stall() const;
   std::string explain_missing_picture() const;
 
   Duration unit_interval_;
   ReplicaHealth replicas_;
+  std::optional<Instant> under_replication_start_;
   bool has_edge_ = true;
   OutputActivity output_;
   bool is_reported_ = false;

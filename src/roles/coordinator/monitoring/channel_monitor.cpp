@@ -1,6 +1,7 @@
 #include "roles/coordinator/monitoring/channel_monitor.h"
 
 #include "base/core/check.h"
+#include "base/core/output_delay.h"
 #include "roles/coordinator/metadata/stored_value.h"
 
 namespace tracksplit {
@@ -9,6 +10,8 @@ namespace {
 constexpr std::string_view key_prefix = "incident/";
 /// A problem that returns within this time belongs to the same incident.
 constexpr Duration recovery_delay = max_normal_interruption;
+/// Longer than a repair or a restart, or else each failed merger would cause hundreds of events.
+constexpr Duration under_replication_event_delay = 10s;
 
 struct StoredIncident {
   static constexpr size_t base_field_count = 2;
@@ -50,6 +53,8 @@ void ChannelMonitor::add_report(NodeId node, const ReportActivity& report, Insta
       health->update_problems(now);
     }
   }
+  for (const EndedAudience& audience : report.ended_audiences)
+    viewer_reports_[{audience.channel, node}] = {audience.viewer_count, now};
   for (const PublisherActivity& publisher : report.publishers) {
     if (const auto item = healths_.find(publisher.channel); item != healths_.end()) {
       item->second.add_report(publisher, node, now);
@@ -82,6 +87,8 @@ ReplicaHealth ChannelMonitor::assess_replicas(const ChannelEntry& channel) const
 void ChannelMonitor::check_channels(Instant now) {
   const DirectoryView& view = state_.get_view();
   std::erase_if(healths_, [&](const auto& item) { return !is_live(view.find_channel(item.first)); });
+  std::erase_if(viewer_reports_,
+                [&](const auto& item) { return now - item.second.time > max_normal_interruption; });
   std::erase_if(incidents_, [&](const auto& item) {
     if (is_live(view.find_channel(item.first)) || changed_incidents_.size() >= max_write_count) return false;
     changed_incidents_.insert(item.first);
@@ -96,7 +103,7 @@ void ChannelMonitor::check_channels(Instant now) {
     ChannelHealth* health = find_or_add_health(&channel, now);
     if (health == nullptr) continue;
     health->set_has_edge(has_edge);
-    health->set_replicas(assess_replicas(channel));
+    health->set_replicas(assess_replicas(channel), now);
     health->update_problems(now);
     if (changed_incidents_.size() < max_write_count) announce_changes(channel, *health, now);
   }
@@ -104,9 +111,12 @@ void ChannelMonitor::check_channels(Instant now) {
 
 void ChannelMonitor::announce_changes(const ChannelEntry& channel, const ChannelHealth& health, Instant now) {
   std::vector<ChannelProblem> problems = health.get_problems();
-  // Viewers do not notice a missing replica, and each failed merger would cause hundreds of events.
-  std::erase(problems, ChannelProblem::under_replicated);
-  if (problems.empty() && (!incidents_.contains(channel.id) || !health.get_output_age())) return;
+  // A missing replica may last for days, so it does not prolong the incident of another problem.
+  const bool is_under_replicated = std::erase(problems, ChannelProblem::under_replicated) != 0;
+  const bool is_under_replication_due =
+      health.get_under_replication_time(now) >= under_replication_event_delay;
+  const bool has_incident = incidents_.contains(channel.id) || is_under_replication_due;
+  if (problems.empty() && (!has_incident || !health.get_output_age())) return;
   Incident& incident = incidents_[channel.id];
   // A stall is detected only after the channel has been watched for a while.
   const OutputActivity* output = health.get_output();
@@ -117,23 +127,38 @@ void ChannelMonitor::announce_changes(const ChannelEntry& channel, const Channel
     return std::ranges::count(incident.problem_names, name) != 0;
   };
   const bool has_improved = incident.improvement_time && now - *incident.improvement_time >= recovery_delay;
+  const auto announce_problem = [&](ChannelProblem problem) {
+    const char* name = get_problem_name(problem);
+    incident.problem_names.emplace_back(name);
+    changed_incidents_.insert(channel.id);
+    state_.record_event(make_channel_event(
+        problem == ChannelProblem::fallback ? event_types::channel_fell_back : event_types::channel_degraded,
+        channel, "is degraded: " + health.explain_problem(problem, *channel.config), name));
+  };
   for (const ChannelProblem problem : problems) {
     // A recovery passes through lesser problems, which are announced only if they last.
     const bool is_lesser = std::any_of(channel_problem_names.begin(),
                                        channel_problem_names.begin() + to_integer(problem), is_announced);
-    const bool is_fallback = problem == ChannelProblem::fallback;
-    const char* name = get_problem_name(problem);
-    if (is_announced(name) || (is_lesser && !is_fallback && !has_improved)) continue;
-    incident.problem_names.emplace_back(name);
-    changed_incidents_.insert(channel.id);
-    state_.record_event(make_channel_event(
-        is_fallback ? event_types::channel_fell_back : event_types::channel_degraded, channel,
-        "is degraded: " + health.explain_problem(problem, *channel.config), name));
+    if (!is_announced(get_problem_name(problem)) &&
+        (!is_lesser || problem == ChannelProblem::fallback || has_improved))
+      announce_problem(problem);
   }
+  const bool remains_under_replicated =
+      is_under_replication_due ||
+      (is_under_replicated && is_announced(get_problem_name(ChannelProblem::under_replicated)));
+  const bool has_other_problem_name = std::ranges::any_of(
+      incident.problem_names,
+      [](const std::string& name) { return name != get_problem_name(ChannelProblem::under_replicated); });
   if (std::ranges::any_of(problems, is_announced, get_problem_name)) {
     incident.improvement_time.reset();
+  } else if (remains_under_replicated && !has_other_problem_name) {
+    incident.improvement_time.reset();
+    if (incident.problem_names.empty()) announce_problem(ChannelProblem::under_replicated);
   } else if (!has_improved) {
     incident.improvement_time = incident.improvement_time.value_or(now);
+  } else if (remains_under_replicated) {
+    incident = {};
+    announce_problem(ChannelProblem::under_replicated);
   } else {
     incidents_.erase(channel.id);
     changed_incidents_.insert(channel.id);
@@ -176,16 +201,32 @@ std::vector<ChannelProblem> ChannelMonitor::list_problems(const ChannelEntry& ch
   return all_problems;
 }
 
+std::optional<uint32_t> ChannelMonitor::get_viewer_count(const ChannelEntry& channel) const {
+  if (const ChannelHealth* health = find_health(channel)) return health->get_viewer_count();
+  std::optional<uint32_t> viewer_count;
+  for (auto item = viewer_reports_.lower_bound({channel.id, NodeId::none});
+       item != viewer_reports_.end() && item->first.first == channel.id; ++item)
+    viewer_count = viewer_count.value_or(0) + item->second.viewer_count;
+  return viewer_count;
+}
+
 const char* ChannelMonitor::get_condition(const ChannelEntry& channel) const {
   if (channel.is_stopped && state_.get_view().get_blocks().contains({BlockKind::channel, channel.name}))
     return "stopped";
+  const Instant state_time = state_.get_status(channel.id).state_time;
+  const bool precedes_election = state_time == Instant();
+  if (channel.state == ChannelState::ended && !channel.is_stopped && channel.config) {
+    const Duration delay = compute_max_viewer_delay(*channel.config);
+    // The time of an end before the election is unknown.
+    if (precedes_election ? delay > 0us && get_viewer_count(channel) > 0U : state_.now() - state_time < delay)
+      return "playing_out";
+  }
   if (channel.state != ChannelState::live) return channel_state_names.at(to_integer(channel.state));
   if (const auto problems = list_problems(channel); !problems.empty())
     return get_problem_name(problems.front());
   const ChannelHealth* health = find_health(channel);
   if (health != nullptr && health->get_output_age()) return "healthy";
-  const bool was_live_at_election = state_.get_status(channel.id).state_time == Instant();
-  return was_live_at_election ? "unknown" : "starting";
+  return precedes_election ? "unknown" : "starting";
 }
 
 }  // namespace tracksplit

@@ -25,7 +25,10 @@ class ChannelMonitor {
   const ChannelHealth* find_health(const ChannelEntry& channel) const;
   /// The worst first. After an election they are the predecessor's, until the channel has been judged again.
   std::vector<ChannelProblem> list_problems(const ChannelEntry& channel) const;
-  /// The name of its worst problem, or else "healthy", "unknown", "stopped" or the name of its state.
+  /// Also of an ended channel, which has viewers until its delayed output is sent. Empty without a report.
+  std::optional<uint32_t> get_viewer_count(const ChannelEntry& channel) const;
+  /// The name of its worst problem, or else "healthy", "unknown", "stopped", "playing_out" or the name of its
+  /// state.
   const char* get_condition(const ChannelEntry& channel) const;
 
  private:
@@ -38,6 +41,11 @@ class ChannelMonitor {
     bool is_inherited = false;
   };
 
+  struct ViewerReport {
+    uint32_t viewer_count = 0;
+    Instant time;
+  };
+
   /// Returns null unless the channel is live.
   ChannelHealth* find_or_add_health(const ChannelEntry* channel, Instant now);
   ReplicaHealth assess_replicas(const ChannelEntry& channel) const;
@@ -45,6 +53,8 @@ class ChannelMonitor {
 
   ClusterState& state_;
   std::map<ChannelId, ChannelHealth> healths_;
+  /// The recent reports of ended channels, by edge.
+  std::map<std::pair<ChannelId, NodeId>, ViewerReport> viewer_reports_;
   std::map<ChannelId, Incident> incidents_;
   std::set<ChannelId> changed_incidents_;
 };

@@ -46,7 +46,6 @@ void add_figures(json& description, const ClusterState& state, const ChannelEntr
     description["ingest"] = get_node_name(state, health.get_ingest());
   }
   if (const auto age = health.get_output_age()) description["output_age_ms"] = *age / 1ms;
-  if (const auto viewer_count = health.get_viewer_count()) description["viewer_count"] = *viewer_count;
   const OutputActivity* output = health.get_output();
   if (output == nullptr) return;
   description["video_kbps"] = output->kbps.video;
@@ -86,6 +85,8 @@ json describe_channel(const ClusterState& state, const ChannelMonitor& monitor, 
   description["placement_version"] = channel.placement_version;
   if (!channel.shed_reason.empty())
     description["diagnosis"].push_back("the cluster has ended it: " + channel.shed_reason);
+  if (const auto viewer_count = monitor.get_viewer_count(channel))
+    description["viewer_count"] = *viewer_count;
   if (!channel.config) return description;
   for (const OutputConfig& output : channel.config->outputs)
     description["languages"].push_back(output.language);
@@ -106,8 +107,7 @@ void add_channel_gauges(StatusDocument& status, const ClusterState& state, const
     moving_count += channel.state == ChannelState::live && !channel.retiring.empty();
     for (const ChannelProblem problem : monitor.list_problems(channel))
       ++problem_counts.at(to_integer(problem));
-    if (const ChannelHealth* health = monitor.find_health(channel))
-      viewer_count += health->get_viewer_count().value_or(0);
+    viewer_count += monitor.get_viewer_count(channel).value_or(0);
   }
   const auto add_gauges = [&](const auto& names, const auto& counts) {
     for (size_t index = 0; index < names.size(); ++index)

@@ -94,9 +94,72 @@ TEST_F(EventsTest, ALostReplicaIsAnnounced) {
   simulation_.run_for(30s);
   ASSERT_EQ(get_status("news")["channels"][0]["condition"], "under_replicated");
   const std::vector<ClusterEvent> events = list_events(channel_degraded);
-  if (events.empty()) GTEST_SKIP() << "known issue: under_replicated has no event";
+  ASSERT_THAT(events, SizeIs(1));
   EXPECT_EQ(events.front().incarnation, channel);
   EXPECT_EQ(events.front().reason, "under_replicated");
+}
+
+TEST_F(EventsTest, ALostReplicaHidesNoLaterProblem) {
+  start_cluster(3);
+  start_channel("news");
+  simulation_.run_for(1s);
+  const auto leader = get_status("news")["channels"][0]["leader"].get<std::string>();
+  TestNode& follower = *mergers_[mergers_[0]->entry.name == leader ? 1 : 0];
+  kill_node(follower);
+  simulation_.run_for(20s);
+  for (int index = 0; index < 2; ++index) {
+    output_activity_.excess_lag = 4s;
+    simulation_.run_for(4s);
+    output_activity_.excess_lag = 0s;
+    simulation_.run_for(4s);
+  }
+  replace_leader();
+  simulation_.run_for(20s);
+  std::vector<std::string> reasons;
+  for (const ClusterEvent& event : list_events(channel_degraded)) reasons.push_back(event.reason);
+  EXPECT_THAT(reasons, testing::ElementsAre("under_replicated", "lagging", "under_replicated", "lagging",
+                                            "under_replicated"));
+  EXPECT_THAT(list_events(channel_recovered), IsEmpty());
+  start_node(follower);
+  simulation_.run_for(5s);
+  EXPECT_THAT(list_events(channel_recovered), SizeIs(1));
+}
+
+TEST_F(EventsTest, AReplicaThatReturnsSoonIsNotAnnounced) {
+  start_cluster(3);
+  start_channel("news");
+  simulation_.run_for(1s);
+  const auto leader = get_status("news")["channels"][0]["leader"].get<std::string>();
+  TestNode& follower = *mergers_[mergers_[0]->entry.name == leader ? 1 : 0];
+  kill_node(follower);
+  simulation_.run_for(6s);
+  start_node(follower);
+  simulation_.run_for(20s);
+  EXPECT_THAT(list_events(channel_degraded), IsEmpty());
+}
+
+TEST_F(EventsTest, AnEndedChannelKeepsItsViewersDuringThePlayoutDelay) {
+  start_cluster(3);
+  ChannelRequest request = make_request("news");
+  request.playout_delay = 20s;
+  open_channel(request);
+  add_node({.role = Role::edge});
+  simulation_.run_for(2s);
+  edit_report_ = [](ChannelReport& report) { report.is_ended = true; };
+  refresh_reports();
+  ended_audiences_ = {{ChannelId{get_status("news")["channels"][0]["incarnation"].get<uint64_t>()}, 7}};
+  simulation_.run_for(15s);
+  nlohmann::json status = get_status("news");
+  EXPECT_EQ(status["channels"][0]["state"], "ended");
+  EXPECT_EQ(status["channels"][0]["condition"], "playing_out");
+  EXPECT_EQ(status["channels"][0]["viewer_count"], 14);
+  EXPECT_EQ(status["gauges"]["cluster_viewer_count"], 14);
+
+  ended_audiences_.clear();
+  simulation_.run_for(8s);
+  status = get_status("news");
+  EXPECT_EQ(status["channels"][0]["condition"], "ended");
+  EXPECT_EQ(status["gauges"]["cluster_viewer_count"], 0);
 }
 
 TEST_F(EventsTest, AStoppedChannelIsReportedAsStopping) {

@@ -44,6 +44,16 @@ class ChannelHealthTest : public testing::Test {
   std::set<ChannelProblem> seen_problems_;
 };
 
+TEST_F(ChannelHealthTest, DiagnosisCountsTheOutputThatThePlayoutDelayHolds) {
+  ChannelConfig config;
+  config.request.playout_delay = 20s;
+  report_for(5s, 0, /*has_input=*/false);
+  EXPECT_THAT(health_.explain_problem(no_input, config),
+              HasSubstr("no new output for 5.0 s, and the playout delay holds 15.0 s more"));
+  report_for(20s, 0, /*has_input=*/false);
+  EXPECT_THAT(health_.explain_problem(no_input, config), HasSubstr("no output for 25.0 s"));
+}
+
 TEST_F(ChannelHealthTest, FailoversBurstsAndClockDriftAreNoProblem) {
   for (int burst = 0; burst < 50; ++burst) {
     report_for(1500ms, 0, burst % 2 == 0);
@@ -99,7 +109,7 @@ TEST_F(ChannelHealthTest, LostUplinkIsAttributedToThePublisherAlone) {
 }
 
 TEST_F(ChannelHealthTest, FullDisksAreAStallAcrossRepeatedElections) {
-  health_.set_replicas({.congested_mergers = {"first", "second"}, .can_commit = false});
+  health_.set_replicas({.congested_mergers = {"first", "second"}, .can_commit = false}, now_);
   for (Term term{1}; term <= Term{3}; ++term) {
     output_ = {.term = term};
     report_for(1s, 0, false);
@@ -116,7 +126,7 @@ TEST_F(ChannelHealthTest, UnitsThatWaitAtTheIngestAreAStall) {
 
 TEST_F(ChannelHealthTest, SilentLeaderWithoutMajorityHasNoQuorum) {
   health_.set_replicas(
-      {.unreachable_mergers = {"first", "second"}, .has_quorum = false, .is_under_replicated = true});
+      {.unreachable_mergers = {"first", "second"}, .has_quorum = false, .is_under_replicated = true}, now_);
   health_.update_problems(now_ + 3s);
   EXPECT_THAT(health_.get_problems(), ElementsAre(no_quorum, under_replicated));
   EXPECT_EQ(health_.get_output(), nullptr);
