@@ -7,7 +7,7 @@
 - **Fix:** The bundled audio stages always name one, without an output delay, and it covers the speech in progress. For stages without sentences the replayed
   packets stay out of checkpoints, because a new leader would otherwise read seconds of every channel's log.
 - **Cost:** An interrupted sentence is heard again from its start. A failover of `translate` takes up to about 35 ms longer per second of replay. The start of
-  an utterance is still lost if the leader has changed during it too.
+  an utterance was still lost [if the leader had changed during it too](bug-new-leader-loses-utterance.md).
 - **Test:** `AudioModelTest.SuccessorOfTheRecognizerCompletesTheUtteranceInProgress`, `SuccessorOfTheTranslatorRepeatsAnInterruptedSentence`,
-  `SuccessorRepeatsASentenceThatWasDecidedInPart`, and `MergeState.KeepsTheReplayOfAStageWithoutSentencesOutsideItsCheckpoints`. The lease script
+  `SuccessorRepeatsASentenceThatWasDecidedInPart`. The lease script
   `late_sentence_takeover` covers the mark of a late takeover, which had no test.

@@ -37,8 +37,7 @@ MergeState::MergeState(const ChannelConfig& config, LogIndex first_index, LogInd
       leases_(std::move(snapshot.leases)),
       next_index_(first_index),
       checkpoint_index_(checkpoint_index),
-      checkpoint_bundle_(outputs_.get_slowest_bundle()),
-      first_checkpoint_packet_(snapshot.first_positions.audio) {
+      checkpoint_bundle_(outputs_.get_slowest_bundle()) {
   const bool is_real_media = config.request.format == MediaFormat::h264_aac;
   if (snapshot.has_retained_frames) {
     frame_loader_.emplace();
@@ -122,14 +121,9 @@ void MergeState::drop_released_units() {
       buffers_.drop_frames_before(first, is_history_needed ? buffers_.find_history_start(needed) : first);
       continue;
     }
-    Position first_replayed = first;
-    for (const TrackIndex track : replaying_tracks_) {
-      const Position start = buffers_.find_replay_start(track, buffers_.get_watermark(track));
-      first_replayed = std::min(first_replayed, start);
-      if (config_.tracks[track].stage.has_sentences()) first = std::min(first, start);
-    }
-    first_checkpoint_packet_ = std::max(first_checkpoint_packet_, first);
-    buffers_.drop_before(source, first_replayed);
+    for (const TrackIndex track : replaying_tracks_)
+      first = std::min(first, buffers_.find_replay_start(track, buffers_.get_watermark(track)));
+    buffers_.drop_before(source, first);
   }
 }
 
@@ -171,7 +165,7 @@ CheckpointRecord MergeState::create_checkpoint(LogIndex commit_index) const {
   ChannelSnapshot snapshot{.input = input_, .outputs = get_outputs(), .leases = leases_};
   for (const Source source : all_sources) {
     const auto& units = buffers_.get_units()[source];
-    const Position first = source == Source::audio ? first_checkpoint_packet_ : units.get_first();
+    const Position first = units.get_first();
     snapshot.first_positions[source] = first;
     if (units.contains(first)) checkpoint.replay_from = std::min(checkpoint.replay_from, units[first].index);
   }

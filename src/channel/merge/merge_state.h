@@ -81,9 +81,6 @@ class MergeState {
   BundleIndex checkpoint_bundle_;
   /// The audio tracks whose decisions may have a replay_count.
   std::vector<TrackIndex> replaying_tracks_;
-  /// Earlier packets are buffered only for stages without sentences. A checkpoint leaves them out, because a
-  /// new leader would have to read seconds of every channel's log for them.
-  Position first_checkpoint_packet_;
   /// The position after the last frame that the log has repeated, or a later buffered one.
   Position retained_end_{};
   /// Set until the checkpoint, if its frames are not in log order.

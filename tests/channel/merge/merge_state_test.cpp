@@ -131,7 +131,7 @@ TEST(MergeState, LaterStagesGetSilenceForTheFallbackOfAPrivacyStage) {
   }
 }
 
-TEST(MergeState, KeepsTheReplayOfAStageWithoutSentencesOutsideItsCheckpoints) {
+TEST(MergeState, NewLeaderHasTheReplayOfAStageWithoutSentences) {
   ChannelConfig config = Log::make_config();
   config.request = {.format = MediaFormat::h264_aac, .rates = {.audio = {20ms}}};
   Log log(config);
@@ -143,8 +143,12 @@ TEST(MergeState, KeepsTheReplayOfAStageWithoutSentencesOutsideItsCheckpoints) {
     log.process_all();
   }
   EXPECT_EQ(log.state.get_buffers().find_replay_start(Log::denoise, Position{100}), Position{1});
-  EXPECT_GT(decode<ChannelSnapshot>(log.state.create_checkpoint().snapshot).first_positions.audio,
-            Position{90});
+  const CheckpointRecord checkpoint = log.state.create_checkpoint();
+  MergeState restored(log.config, log.state.get_next_index(), checkpoint);
+  std::vector<Release> releases;
+  for (const Record& record : std::span(log.records).subspan(to_integer(checkpoint.replay_from) - 1))
+    restored.apply_record(record, releases);
+  EXPECT_EQ(restored.get_buffers().find_replay_start(Log::denoise, Position{100}), Position{1});
 }
 
 TEST(MergeState, ReplayOfRealVideoCoversTheHoldTimeOfALostFace) {
