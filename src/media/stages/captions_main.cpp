@@ -39,6 +39,7 @@ class CaptionsStage final : public MediaStage {
       : write_result_(std::move(write_result)), has_replay_count_(start.has_replay_count) {}
 
   void process_unit(const Unit& unit) override {
+    write_held_result();
     const SourceTime now = unit.timestamp;
     // A successor repeats the whole schedule since the last pause, and so knows which lines were shown.
     if (lines_.empty() && now >= next_line_time_) busy_start_time_ = now;
@@ -49,19 +50,41 @@ class CaptionsStage final : public MediaStage {
     if (unit.has_flag(unit_flags::decode_only)) return;
     const bool needs_replay = has_replay_count_ && (!lines_.empty() || reader_.is_in_sentence());
     const uint32_t replay_count = needs_replay ? tracker_.count_units(busy_start_time_, 0) : 0;
-    write_result_(Bytes::copy_from(line), replay_count << external_replay_count_shift);
+    held_result_ = Result{line, replay_count};
+    if (lines_.empty()) write_held_result();
+  }
+
+  void handle_idle() override { write_held_result(); }
+
+  void finish_stream() override {
+    if (!held_result_) return;
+    std::string& text = held_result_->text;
+    for (const Line& line : lines_) {
+      if (!line.is_repetition) text += (text.empty() ? "" : "\n") + line.text;
+    }
+    write_held_result();
   }
 
  private:
+  struct Result {
+    std::string text;
+    uint32_t replay_count = 0;
+  };
   struct Line {
     std::string text;
     SourceTime time;
     Duration reading_time{};
     /// A repetition, or a line of a version that will be replaced. The next sentence removes it.
     bool is_optional = false;
+    bool is_repetition = false;
     /// Where it ends in a sentence that is still growing; otherwise zero.
     size_t partial_size = 0;
   };
+
+  void write_held_result() {
+    if (const std::optional<Result> result = std::exchange(held_result_, std::nullopt))
+      write_result_(Bytes::copy_from(result->text), result->replay_count << external_replay_count_shift);
+  }
 
   std::string take_line(SourceTime now) {
     if (lines_.empty() || now < std::max(lines_.front().time, next_line_time_)) return {};
@@ -94,12 +117,14 @@ class CaptionsStage final : public MediaStage {
       Line line{.text = std::string(text),
                 .time = get_time(rest.size() - text.size()),
                 .is_optional = true,
+                .is_repetition = true,
                 .partial_size = sentence.is_final ? 0 : rest.size()};
       for (int64_t count = (end_time - line.time) / repeat_interval; count > 0; --count) {
         const SourceTime time = line.time + count * repeat_interval;
         if (time > now) lines_.insert(lines_.begin() + earlier_count, line)->time = time;
       }
       line.is_optional = !sentence.is_final;
+      line.is_repetition = false;
       line.reading_time = reading_time_per_byte * static_cast<int64_t>(std::min(text.size(), new_size));
       if (!is_over) line.reading_time = std::min(line.reading_time, end_time - line.time);
       lines_.insert(lines_.begin() + earlier_count, std::move(line));
@@ -117,6 +142,8 @@ class CaptionsStage final : public MediaStage {
   SentenceReader reader_;
   ReplayTracker tracker_;
   std::deque<Line> lines_;
+  /// While lines are queued, the latest result waits for the next unit: the last one must carry them all.
+  std::optional<Result> held_result_;
   SourceTime next_line_time_ = SourceTime::min();
   SourceTime busy_start_time_;
   /// Of the sentence that is still growing.

@@ -233,6 +233,19 @@ TEST_F(AudioModelTest, CaptionsShowEveryLineOfSentencesThatAreOverAcrossAnyFailo
   }
 }
 
+TEST_F(AudioModelTest, LastCaptionHasTheQueuedLinesWhenTheStreamEnds) {
+  std::vector<Unit> input = write_sentences(
+      generate_silence(1), {{{"Take one tablet a day."}}, {{"Never give it to children."}}, {{"Bye."}}});
+  input.resize(10);
+  EXPECT_THAT(list_captions(input),
+              ElementsAre("Take one tablet a day.", "Never give it to children.\nBye."));
+
+  StageHarness harness(STAGE_PROGRAM_DIRECTORY, make_stage_offer("captions", Source::audio));
+  for (size_t index = 0; index < input.size(); ++index) harness.stage->submit(Position{index}, input[index]);
+  ASSERT_TRUE(harness.wait_for_results(input.size()));
+  EXPECT_EQ(harness.results.back().payload.as_text(), "") << "a pause of the input is no end";
+}
+
 TEST_F(AudioModelTest, CaptionsDoNotRepeatTheLinesOfEarlierVersions) {
   std::vector<Unit> input = generate_silence(10);
   const std::string start = repeat_text("one ", 15);
