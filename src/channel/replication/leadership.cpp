@@ -133,12 +133,18 @@ NodeId Leadership::choose_successor() const {
   const auto has_quorum_without_self = [&] {
     return environment_.is_quorum(membership, [&](NodeId node) { return replicator_.is_caught_up(node); });
   };
-  // A leader whose store stays congested admits nothing. One that is cut off delivers nothing, but its vote
-  // and its disk serve a successor.
+  // A leader that is cut off delivers nothing, but its vote and its disk serve a successor that reaches more.
+  if (environment_.cut_off_mask != 0) {
+    for (const NodeId node : merge_nodes(placement_.replicas, membership.voters)) {
+      if (replicator_.can_take_leadership(node) &&
+          replicator_.get_cut_off_mask(node) != environment_.cut_off_mask)
+        return node;
+    }
+  }
+  // A leader whose store stays congested admits nothing.
   const bool is_blocking_channel =
-      environment_.is_cut_off ||
-      (environment_.now - last_uncongested_time_ > environment_.timing.get_slow_retry_delay() &&
-       has_quorum_without_self());
+      environment_.now - last_uncongested_time_ > environment_.timing.get_slow_retry_delay() &&
+      has_quorum_without_self();
   const bool must_leave =
       environment_.is_draining || is_blocking_channel || !contains_node(membership.voters, environment_.self);
   if (must_leave || (is_placement_current && !contains_node(placement_.replicas, environment_.self))) {

@@ -62,8 +62,10 @@ void Replica::append(const LogEntry& entry) {
 void Replica::send_append_reply(NodeId peer, AppendReply reply) {
   reply.channel = log_.get_channel();
   reply.term = get_term();
-  reply.can_lead = !is_recovering() && !environment_.is_draining && !environment_.is_cut_off &&
-                   !environment_.may_be_cut_off && !environment_.is_store_congested;
+  if (!is_recovering() && !environment_.is_draining && !environment_.is_store_congested) {
+    reply.cut_off_mask = environment_.suspected_cut_off_mask;
+    reply.can_lead = reply.cut_off_mask == 0;
+  }
   reply.is_complete = is_complete();
   environment_.send(peer, reply);
 }

@@ -64,10 +64,10 @@ struct ReplicaEnvironment {
   bool is_store_congested = false;
   bool is_low_on_space = false;
   bool is_draining = false;
-  /// This node can replicate, but it has lost most nodes of another role.
-  bool is_cut_off = false;
-  /// The same, but other nodes may yet find the same. This node takes no leadership, and keeps those it has.
-  bool may_be_cut_off = false;
+  /// The roles of which this node, although it can replicate, has lost most nodes.
+  CutOffMask cut_off_mask = 0;
+  /// Also the losses that other nodes may be about to notice. These make this node give up no leadership.
+  CutOffMask suspected_cut_off_mask = 0;
   ReplicaEffects effects;
   TransferSlots transfer_slots;
   WorkBudget work_budget;

@@ -58,6 +58,7 @@ bool Replicator::is_caught_up(NodeId peer) const {
 
 bool Replicator::can_take_leadership(NodeId peer) const {
   return is_caught_up(peer) && find_follower(peer)->can_lead && environment_.is_responsive(peer) &&
+         (get_cut_off_mask(peer) & ~environment_.cut_off_mask) == 0 &&
          contains_node(log_.get_membership().voters, peer);
 }
 
@@ -182,7 +183,8 @@ void Replicator::handle_tick() {
 void Replicator::handle_reply(NodeId peer, const AppendReply& reply) {
   Follower* follower = find_follower(peer);
   if (follower == nullptr || reply.round != follower->round) return;
-  follower->can_lead = reply.can_lead;
+  follower->can_lead = reply.can_lead || reply.cut_off_mask != 0;
+  follower->cut_off_mask = reply.cut_off_mask;
   follower->is_complete = reply.is_complete;
   if (reply.status == AppendStatus::not_ready) {
     if (follower->mode != Mode::probing) rewind_follower(*follower, Mode::probing, follower->next_index);

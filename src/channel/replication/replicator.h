@@ -29,7 +29,9 @@ class Replicator {
   LogIndex compute_two_disk_index(LogIndex own_synced_index) const;
   /// `peer` receives each entry as it is appended, and has synced nearly all of them.
   bool is_caught_up(NodeId peer) const;
+  /// `peer` is ready to lead, and is cut off from no role that this leader reaches.
   bool can_take_leadership(NodeId peer) const;
+  CutOffMask get_cut_off_mask(NodeId peer) const { return find_follower(peer)->cut_off_mask; }
   /// `peer` is caught up, may vote, and holds the history.
   bool is_complete(NodeId peer) const;
 
@@ -48,7 +50,9 @@ class Replicator {
     uint32_t round = 0;
     LogIndex next_index{};
     LogIndex synced_index{};
+    /// Apart from `cut_off_mask`.
     bool can_lead = false;
+    CutOffMask cut_off_mask = 0;
     bool is_complete = false;
     /// As of the last tick: no quorum is caught up without this follower.
     bool is_needed = true;

@@ -38,8 +38,12 @@ enum class AppendStatus : uint8_t {
   not_ready,
 };
 
+/// The roles that a merger is cut off from. Bit 2 * role: it lacks most of that role's nodes; the next: all.
+using CutOffMask = uint16_t;
+
 struct AppendReply {
   static constexpr MessageType type = 501;
+  static constexpr size_t base_field_count = 7;
   ChannelId channel = ChannelId::none;
   Term term{};
   uint32_t round = 0;
@@ -48,6 +52,8 @@ struct AppendReply {
   EntryId position;
   /// The replica may vote, and has synced all retained history that still exists.
   bool is_complete = false;
+  /// Nonzero if nothing but this makes `can_lead` false.
+  CutOffMask cut_off_mask = 0;
 };
 
 struct VoteRequest {

@@ -142,8 +142,8 @@ class Merger::Impl {
     audio_pool_.handle_tick();
     peers_.check_links();
     const Reachability::Verdict verdict = reachability_.check_links();
-    replica_context_.environment.is_cut_off = verdict.is_cut_off;
-    replica_context_.environment.may_be_cut_off = verdict.may_be_cut_off;
+    replica_context_.environment.cut_off_mask = verdict.cut_off_mask;
+    replica_context_.environment.suspected_cut_off_mask = verdict.suspected_cut_off_mask;
     // A hedge should start at once, not at its channel's next regular tick.
     channels_.tick_channels(video_pool_.has_suspected_processor() || audio_pool_.has_suspected_processor());
     if (on_drained_ && drain_policy_->may_leave(describe_drain(channels_, directory_), runtime_.now())) {
@@ -405,7 +405,7 @@ class Merger::Impl {
             .late_echo_share = links_.compute_late_echo_share(),
             .has_cutoff = lag_announcer_.has_cutoff(),
             .unreachable_mergers = peers_.list_unreachable_peers(),
-            .is_cut_off = replica_context_.environment.is_cut_off};
+            .is_cut_off = replica_context_.environment.cut_off_mask != 0};
   }
 
   Runtime& runtime_;

@@ -8,6 +8,11 @@ namespace {
 
 constexpr Duration report_lifetime = 5 * unreachable_report_interval;
 
+CutOffMask make_cut_off_mask(Role role, int unreachable_count, int total_count) {
+  if (2 * unreachable_count <= total_count) return 0;
+  return (unreachable_count == total_count ? 0b11U : 0b01U) << (2 * to_integer(role));
+}
+
 }  // namespace
 
 void Reachability::handle_link_up(const Link& link) {
@@ -82,8 +87,8 @@ Reachability::Verdict Reachability::judge_peers() {
   }
   Verdict verdict;
   for (const auto& [role, role_counts] : counts) {
-    verdict.is_cut_off |= 2 * role_counts.failed > role_counts.total;
-    verdict.may_be_cut_off |= 2 * role_counts.down > role_counts.total;
+    verdict.cut_off_mask |= make_cut_off_mask(role, role_counts.failed, role_counts.total);
+    verdict.suspected_cut_off_mask |= make_cut_off_mask(role, role_counts.down, role_counts.total);
   }
   return verdict;
 }

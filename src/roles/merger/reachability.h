@@ -3,6 +3,7 @@
 #include <map>
 
 #include "adapters/directory/link_outage.h"
+#include "protocol/peer/replication_messages.h"
 
 namespace tracksplit {
 
@@ -11,9 +12,9 @@ namespace tracksplit {
 class Reachability {
  public:
   struct Verdict {
-    bool is_cut_off = false;
+    CutOffMask cut_off_mask = 0;
     /// Also counts processors that may have failed, which every merger would be about to notice.
-    bool may_be_cut_off = false;
+    CutOffMask suspected_cut_off_mask = 0;
   };
 
   Reachability(const Runtime& runtime, LinkPool& links, const Directory& directory)

@@ -52,6 +52,13 @@ class LastingPartitionTest : public ScriptedRunTest, public testing::WithParamIn
     expect_continuous_output();
   }
 
+  /// Adds processors until most of the video pool has never had a link to any merger.
+  void add_unreachable_processors() {
+    for (size_t count = get_cluster().list_nodes(Role::video_processor).size() + 1; count > 0; --count)
+      cut_off(get_cluster().add_node(Role::video_processor), Role::merger);
+    run_for(3s);
+  }
+
   void add_late_channels() {
     for (int index = 0; index < 6; ++index) {
       plan.workloads.push_back(plan.workloads.front());
@@ -89,6 +96,24 @@ TEST_P(LastingPartitionTest, AMergerThatNoEdgeHasReachedDoesNotLead) { add_cut_o
 
 TEST_P(LastingPartitionTest, AMergerThatHasReachedNoVideoProcessorDoesNotLead) {
   add_cut_off_member(Role::video_processor);
+}
+
+TEST_P(LastingPartitionTest, ALeaderDrainsWhileEveryMergerLacksMostProcessors) {
+  start_run();
+  add_unreachable_processors();
+  bool has_drained = false;
+  SimulatedNode& leader = *list_replicas().front();
+  leader.host.post([&] { leader.process->service->start_drain([&] { has_drained = true; }); });
+  EXPECT_TRUE(run->get_simulation().run_until([&] { return has_drained; }, 5s));
+  SimulatedCluster::kill_node(leader);
+  expect_continuous_output();
+}
+
+TEST_P(LastingPartitionTest, ALeaderWithoutEdgesHandsOverWhileEveryMergerLacksMostProcessors) {
+  start_run();
+  add_unreachable_processors();
+  cut_off(*list_replicas().front(), Role::edge);
+  expect_continuous_output();
 }
 
 TEST_P(LastingPartitionTest, TheSuccessorAvoidsTheMergerThatIsCutOff) {
