@@ -11,6 +11,8 @@ cpack --config "$1/CPackConfig.cmake" -B "$work_directory" -D CPACK_DEBIAN_COMPR
 cd "$work_directory"
 dpkg-deb --extract tracksplit_*.deb root
 grep --recursive --include=tracksplit@.service --line-regexp OOMPolicy=continue root
+# The unit must also work under the prefix /usr/local.
+grep --recursive --include=tracksplit@.service '^ExecStart=tracksplit ' root
 # The relocatable bundle has every program of the package.
 "$source_directory/../../scripts/make_bundle.sh" bundle
 for program in root/usr/bin/*; do ls "bundle/libexec/${program##*/}"; done

@@ -67,6 +67,7 @@ class DirectoryClient::Impl {
     self_.protocol_version = peer_protocol_version;
     handlers_ = std::move(handlers);
     load_timer_.emplace(runtime_, load_report_interval, [this] {
+      record_pause();
       const Duration previous = std::exchange(paused_time_, runtime_.get_paused_time());
       const Duration interval = runtime_.now() - std::exchange(load_time_, runtime_.now());
       if (!is_registered_ || !handlers_.get_load) return;
@@ -304,7 +305,15 @@ class DirectoryClient::Impl {
     pending_configs_[notice.channel] = std::move(notice.config);
   }
 
+  void record_pause() {
+    if (runtime_.now() - load_time_ >= coordinator_takeover_timeout)
+      stale_frame_end_time_ = runtime_.now() + load_report_interval;
+  }
+
   void handle_message(DrainNode) {
+    // The request may have waited in the socket until the coordinator told the operator that it had failed.
+    record_pause();
+    if (runtime_.now() < stale_frame_end_time_) return redial_after(redirect_delay);
     if (options_.on_drain_request) options_.on_drain_request();
   }
 
@@ -430,6 +439,8 @@ class DirectoryClient::Impl {
   /// At the previous load report.
   Duration paused_time_{};
   Instant load_time_ = runtime_.now();
+  /// Until then, a frame may be from before a long pause of this process.
+  Instant stale_frame_end_time_ = Instant::min();
   std::optional<PeriodicTimer> load_timer_;
   std::optional<PeriodicTimer> activity_timer_;
 };

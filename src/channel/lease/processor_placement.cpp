@@ -9,7 +9,6 @@
 namespace tracksplit {
 namespace {
 
-constexpr Duration connect_timeout = default_timing.get_reply_timeout();
 constexpr Duration penalty_duration = 2 * default_timing.close_timeout;
 /// A processor that has just joined or woken must stay up this long before tracks move to it.
 constexpr Duration min_uptime_for_moves = default_timing.get_stall_timeout();
@@ -388,7 +387,7 @@ ProcessorHandle ProcessorPlacement::choose_backlog_move_target(const ProcessorVi
   return is_less_loaded ? count_offer(target, request) : nullptr;
 }
 
-bool ProcessorPlacement::is_exhaustion_certain(Instant now) const {
+bool ProcessorPlacement::is_exhaustion_certain(Instant now, Duration connect_timeout) const {
   return covers_pool_ && std::ranges::none_of(processors_, [&](const auto& item) {
            const ProcessorView& processor = *item.second;
            if (processor.health == ProcessorHealth::disconnected)

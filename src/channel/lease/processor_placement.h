@@ -116,7 +116,7 @@ class ProcessorPlacement {
            (move_budget_ > 0 && &holder == shedding_processor_);
   }
   /// False while a processor is merely silent or still connecting, so that waiting may yet avoid a fallback.
-  bool is_exhaustion_certain(Instant now) const;
+  bool is_exhaustion_certain(Instant now, Duration connect_timeout) const;
   static void penalize_processor(ProcessorView& processor, Instant now);
 
  private:

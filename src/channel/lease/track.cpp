@@ -480,7 +480,8 @@ void Track::find_processor(Instant now) {
     return;
   }
   if (has_accepted_lease_) next_offer_time_ = now + LeaseTiming::offer_interval;
-  if (fallback_reason_ == FallbackReason::none && get_placement().is_exhaustion_certain(now) &&
+  if (fallback_reason_ == FallbackReason::none &&
+      get_placement().is_exhaustion_certain(now, context_.timing.links.get_reply_timeout()) &&
       !expects_eviction(now)) {
     fallback_reason_ = FallbackReason::no_processor;
   }

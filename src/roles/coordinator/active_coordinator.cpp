@@ -89,6 +89,7 @@ void ActiveCoordinator::handle_registration(Link& link, const RegisterNode& regi
   if (is_subscribed && subscriber->second.node != registration.node.id) {
     throw ProtocolError("a link cannot register a second node id");
   }
+  if (registration.node.role == Role::merger) record_merger_contact(registration);
   if (!check_version(link, registration)) return;
   if (!is_serving_ || recovery_) return reject_link(link, "");
 
@@ -98,6 +99,11 @@ void ActiveCoordinator::handle_registration(Link& link, const RegisterNode& regi
     ++counters_.rejected_registration_count;
     link.send(RedirectNode{.rejection = "it was declared lost", .is_lost = true});
     return disconnect_link(link.get_id());
+  }
+
+  if (!is_subscribed && may_have_missing_config(registration)) {
+    view_requests_[link.get_id()] = registration.node;
+    return link.send(FetchView{.min_version = {base_version_.cluster_id}, .accepts_config_notices = true});
   }
 
   // The node has restarted or reconnected before its old link timed out.
@@ -111,6 +117,16 @@ void ActiveCoordinator::handle_registration(Link& link, const RegisterNode& regi
   if (is_subscribed) return;
   node_links_[registration.node.id] = link.get_id();
   publisher_.add_subscriber(link, registration);
+}
+
+void ActiveCoordinator::record_merger_contact(const RegisterNode& registration) {
+  // A later registration may have its view from this coordinator.
+  if (!contacted_mergers_.insert(registration.node.id).second) return;
+  has_running_merger_ |= registration.has_configs;
+  // If every merger has restarted, nothing shows whether the store is a backup that lacks the latest
+  // channels.
+  if (contacted_mergers_.size() == 1 && !has_running_merger_ && registry_.count_mergers() != 0)
+    state_.skip_channel_ids();
 }
 
 bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registration) {
@@ -175,11 +191,22 @@ bool ActiveCoordinator::check_foreign_node(const RegisterNode& registration) {
   return 2 * mergers.size() > registration.merger_count;
 }
 
+bool ActiveCoordinator::may_have_missing_config(const RegisterNode& registration) const {
+  return (registration.has_view || registration.stored_view_number != 0) &&
+         missing_configs_.awaits_merger(state_, registration.node.id);
+}
+
 void ActiveCoordinator::handle_view_frame(Link& link, const Frame& frame) {
-  if (recovery_ && frame.type == ChannelConfigNotice::type)
-    return recovery_->add_config(decode<ChannelConfigNotice>(frame.body));
-  if (recovery_ && frame.type == DirectoryUpdate::type)
-    recovery_->add_view(view_requests_.at(link.get_id()), decode<DirectoryUpdate>(frame.body));
+  const NodeEntry& node = view_requests_.at(link.get_id());
+  if (frame.type == ChannelConfigNotice::type) {
+    auto notice = decode<ChannelConfigNotice>(frame.body);
+    return recovery_ ? recovery_->add_config(std::move(notice))
+                     : missing_configs_.add_copy(state_, node.id, std::move(notice));
+  }
+  if (frame.type == DirectoryUpdate::type) {
+    recovery_ ? recovery_->add_view(node, decode<DirectoryUpdate>(frame.body), state_.now())
+              : missing_configs_.record_answer(node.id);
+  }
   reject_link(link, "");
 }
 
@@ -210,8 +237,9 @@ void ActiveCoordinator::handle_link_down(LinkId link, LinkLoss loss) {
   if (subscriber == publisher_.get_subscribers().end()) return;
   registry_.handle_disconnect(subscriber->second.node,
                               loss == LinkLoss::silent ? control_timing.silence_timeout : 0us);
-  answer_drain_requests(subscriber->second.node,
-                        {AdminOutcome::conflict, "the node was disconnected before it confirmed the drain"});
+  answer_drain_requests(subscriber->second.node, {AdminOutcome::conflict,
+                                                  "the node was disconnected before it confirmed the drain; "
+                                                  "it drains only if it has received the request"});
   node_links_.erase(subscriber->second.node);
   publisher_.remove_subscriber(link);
 }
@@ -305,10 +333,10 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
   const auto send_reply = [this, link](AdminReply reply) {
     admin_replies_.emplace_back(link, std::move(reply));
   };
-  const auto confirm_edit = [&](BlockKind kind, AdminReply reply) {
+  const auto confirm_edit = [&](const AccessBlock& block, AdminReply reply) {
     if (reply.outcome == AdminOutcome::ok && !registry_.has_merger_majority()) {
       if (edit_epoch_ == 0) edit_epoch_ = generate_nonzero_random(runtime_);
-      record_unverified_edit(state_, edit_epoch_, {kind, request.name});
+      record_unverified_edit(state_, edit_epoch_, block);
     }
     send_reply(std::move(reply));
   };
@@ -318,17 +346,20 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
     case AdminAction::create_channel:
       return create_channel(request, send_reply);
     case AdminAction::stop_channel:
-      return confirm_edit(BlockKind::channel, stop_channel(state_, request.name));
+      return confirm_edit({BlockKind::channel, request.name}, stop_channel(state_, request.name));
     case AdminAction::end_channel:
-      return send_reply(lifecycle_->end_channel(request.name));
+      return confirm_edit(make_entry_edit(request.name), lifecycle_->end_channel(request.name));
     case AdminAction::set_priority:
-      return send_reply(set_priority(state_, request.name, request.priority));
+      return confirm_edit(make_entry_edit(request.name),
+                          set_priority(state_, request.name, request.priority));
     case AdminAction::allow_channel:
-      return confirm_edit(BlockKind::channel, remove_block(state_, {BlockKind::channel, request.name}));
+      return confirm_edit({BlockKind::channel, request.name},
+                          remove_block(state_, {BlockKind::channel, request.name}));
     case AdminAction::revoke_credential:
-      return confirm_edit(BlockKind::credential, revoke_credential(state_, request.name));
+      return confirm_edit({BlockKind::credential, request.name}, revoke_credential(state_, request.name));
     case AdminAction::allow_credential:
-      return confirm_edit(BlockKind::credential, remove_block(state_, {BlockKind::credential, request.name}));
+      return confirm_edit({BlockKind::credential, request.name},
+                          remove_block(state_, {BlockKind::credential, request.name}));
     case AdminAction::set_parameters:
       return parameter_changes_.start_change(request, send_reply);
     case AdminAction::check_credential:
@@ -343,7 +374,8 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
 
 void ActiveCoordinator::create_channel(AdminRequest request,
                                        const std::function<void(AdminReply)>& on_reply) {
-  request.channel = complete_creation(state_, request.channel);
+  request = complete_creation(state_, std::move(request));
+  if (auto conflict = check_creation(state_, request)) return on_reply(std::move(*conflict));
   if (request.channel.pipeline.empty() && request.channel.format == MediaFormat::h264_aac &&
       state_.get_policy().publish_pipeline) {
     return on_reply({AdminOutcome::invalid_request,
@@ -435,7 +467,10 @@ void ActiveCoordinator::advance_time() {
   stall > max_commit_gap ? registry_.start_grace_period()
                          : state_.advance_time(std::min(gap, max_commit_gap));
 
-  if (recovery_ && recovery_->is_complete(state_.now(), !view_requests_.empty())) complete_recovery();
+  if (recovery_ && recovery_->is_complete(state_.now(), !view_requests_.empty()) &&
+      !(recovery_->get_cluster_id() == base_version_.cluster_id &&
+        2 * contacted_mergers_.size() <= registry_.count_mergers() && recovery_->awaits_merger_view(state_)))
+    complete_recovery();
   if (recovery_ || !is_serving_) return;
   std::vector<LinkId> dropped_links;
   for (const auto& [node, link_id] : node_links_) {
@@ -470,10 +505,20 @@ void ActiveCoordinator::complete_recovery() {
   waiting_replies_.clear();
   admin_replies_.clear();
   const bool is_same_cluster = snapshot->version.cluster_id == base_version_.cluster_id;
+  const std::vector<ChannelEntry> edited_entries = list_edited_entries(state_, snapshot->blocks);
   state_.restore_snapshot(*snapshot, !is_same_cluster || !has_merger_view);
   if (!is_same_cluster) state_.set_blocked(make_superseded_cluster_block(base_version_.cluster_id), true);
   stop_blocked_channels(state_);
+  if (!has_running_merger_) state_.skip_channel_ids();
+  missing_configs_ = MissingConfigs(state_);
   lifecycle_.emplace(state_, counters_);
+  for (const ChannelEntry& entry : edited_entries) {
+    if (entry.is_ended_by_operator) {
+      lifecycle_->end_channel(entry.name);
+    } else {
+      set_priority(state_, entry.name, entry.priority);
+    }
+  }
   base_version_ = snapshot->version;
   is_serving_ = false;
   ++counters_.restore_count;

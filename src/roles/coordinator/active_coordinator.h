@@ -6,6 +6,7 @@
 #include "roles/coordinator/channels/parameter_changes.h"
 #include "roles/coordinator/metadata/directory_publisher.h"
 #include "roles/coordinator/metadata/directory_recovery.h"
+#include "roles/coordinator/metadata/missing_configs.h"
 #include "roles/coordinator/monitoring/cluster_monitor.h"
 #include "roles/coordinator/nodes/node_registry.h"
 #include "roles/coordinator/placement/replica_mover.h"
@@ -42,10 +43,12 @@ class ActiveCoordinator {
   const DirectoryView& get_committed_view() const { return publisher_.get_view(); }
 
  private:
+  void record_merger_contact(const RegisterNode& registration);
   /// Returns false if the node has seen a directory that this coordinator's store does not hold.
   bool check_version(Link& link, const RegisterNode& registration);
   /// Returns whether this store must yield to the cluster of a node that has a view of another one.
   bool check_foreign_node(const RegisterNode& registration);
+  bool may_have_missing_config(const RegisterNode& registration) const;
   void handle_view_frame(Link& link, const Frame& frame);
   void reject_link(Link& link, std::string rejection);
   void disconnect_link(LinkId link);
@@ -80,6 +83,7 @@ class ActiveCoordinator {
   ParameterChanges parameter_changes_{state_};
   ReplicaMover mover_;
   DiskSpaceShedder disk_space_shedder_{state_};
+  MissingConfigs missing_configs_{state_};
   DirectoryPublisher publisher_;
 
   bool is_serving_;
@@ -89,6 +93,9 @@ class ActiveCoordinator {
   uint64_t edit_epoch_ = 0;
   /// By cluster id, the mergers of other clusters that have offered their views.
   std::map<uint64_t, std::set<NodeId>> foreign_mergers_;
+  /// The mergers that have tried to register, and whether one of them has run since an earlier coordinator.
+  std::set<NodeId> contacted_mergers_;
+  bool has_running_merger_ = false;
   std::optional<DirectoryUpdate> update_in_flight_;
   bool is_complete_update_in_flight_ = false;
   Instant last_commit_time_;

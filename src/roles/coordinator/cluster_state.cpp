@@ -15,6 +15,8 @@ constexpr int64_t record_overhead_bytes = 48;
 constexpr int64_t weight_per_record = 20;
 /// The log outlives the retention time by up to one checkpoint interval and one segment.
 constexpr Duration truncation_lag = 10s;
+/// Far more channels than can start before a merger stores its view.
+constexpr uint64_t skipped_id_count = 1'000'000;
 
 template <class Key>
 void add_count(std::map<Key, int64_t>& counts, Key key, int64_t amount) {
@@ -145,6 +147,7 @@ ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<Nod
       config.request.format == MediaFormat::h264_aac && policy_.publish_pipeline &&
       lacks_video_privacy(policy_.pipelines, get_effective_settings(config).pipeline,
                           *policy_.publish_pipeline);
+  const bool has_two_voters = replicas.size() < replication_factor;
   put_channel({.id = id,
                .name = config.request.name,
                .placement_version = 1,
@@ -154,6 +157,7 @@ ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<Nod
                .is_stopped = view_.get_blocks().contains({BlockKind::channel, config.request.name}),
                .source_language = config.source_language,
                .has_per_language_captions = has_per_language_captions,
+               .has_two_voters = has_two_voters,
                .source_caption_outputs = std::move(source_caption_outputs),
                .is_privacy_exemption = is_privacy_exemption});
   return id;
@@ -201,6 +205,14 @@ void ClusterState::set_blocked(const AccessBlock& block, bool is_blocked) {
 
 void ClusterState::reserve_channel_id(ChannelId id) {
   next_channel_id_ = std::max(next_channel_id_, ChannelId{to_integer(id) + 1});
+}
+
+void ClusterState::skip_channel_ids() {
+  next_channel_id_ = ChannelId{to_integer(next_channel_id_) + skipped_id_count};
+}
+
+bool ClusterState::has_had_channels() const {
+  return to_integer(next_channel_id_) % skipped_id_count != 1 || !view_.get_channels().empty();
 }
 
 void ClusterState::restore_snapshot(const DirectoryUpdate& snapshot, bool keeps_all_blocks) {

@@ -154,7 +154,9 @@ class ClusterState {
 
   /// Makes every later channel id exceed `id`.
   void reserve_channel_id(ChannelId id);
-  bool has_had_channels() const { return next_channel_id_ != ChannelId{1}; }
+  /// Skips the ids of the channels that may have started after the store's backup and every stored view.
+  void skip_channel_ids();
+  bool has_had_channels() const;
 
   /// Replaces the directory by `snapshot`, as uncommitted changes. The blocks that were added or removed
   /// since the election, or by unverified edits that `snapshot` lacks, stay so. With `keeps_all_blocks`, no
@@ -162,7 +164,8 @@ class ClusterState {
   void restore_snapshot(const DirectoryUpdate& snapshot, bool keeps_all_blocks);
 
   bool has_changes() const {
-    return !changed_nodes_.empty() || !changed_channels_.empty() || !changed_blocks_.empty();
+    return !changed_nodes_.empty() || !changed_channels_.empty() || !changed_blocks_.empty() ||
+           next_channel_id_ != taken_next_channel_id_;
   }
   /// Returns a delta, without a version, of at most `max_entry_count` changed entries. Its channels take at
   /// most `max_size` bytes, unless there is only one. Any prefix of these deltas gives a valid directory.

@@ -32,6 +32,8 @@ struct FeedStatus {
   bool is_cut_off = false;
   /// This edge suspects that it cannot reach the mergers, so viewers should hedge at another edge.
   bool may_be_cut_off = false;
+  /// The feed reads a provisional last copy of a live channel, whose leader another edge may reach.
+  bool may_be_behind = false;
   /// The feed is incomplete, and no copy of its log remains.
   bool is_lost = false;
 

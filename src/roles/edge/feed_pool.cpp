@@ -371,9 +371,14 @@ FeedStatus FeedPool::compute_status(Route& route) {
   }
   if (channel != nullptr && channel->state == ChannelState::ended && feed.is_incomplete())
     status.is_lost = list_remaining_holders(*channel, directory_.get_nodes()).empty();
-  // No edge gets more than the last copy has.
+  // The last copy serves, so its viewers are not disconnected.
   const bool reaches_last_copy =
       channel != nullptr && channel->last_copy != NodeId::none && route.link != LinkId::none;
+  const Link* source = reaches_last_copy ? links_.find(route.link) : nullptr;
+  status.may_be_behind = source != nullptr && source->get_peer() == channel->last_copy &&
+                         channel->state == ChannelState::live && is_last_copy_provisional(*channel) &&
+                         route.is_tracking_leader &&
+                         leaders_.describe_outage(channel->id, {}).has_failed_majority();
   if (!status.is_lost && !reaches_last_copy && route.is_tracking_leader && channel != nullptr &&
       feed.get_idle_time() >= links_.get_timing().heartbeat_interval)
     evaluate_outage(feed, status);

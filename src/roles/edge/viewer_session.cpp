@@ -228,7 +228,10 @@ bool ViewerSession::read_feed() {
     redirect_viewer("this edge cannot reach the channel's mergers");
     return false;
   }
-  const bool may_be_cut_off = status.may_be_cut_off && can_switch_ && !has_successor;
+  const bool is_beyond_copy =
+      status.may_be_behind && next_bundle_ && *next_bundle_ < first_salvage_bundle &&
+      (feed_->get_cache() == nullptr || *next_bundle_ >= feed_->get_cache()->get_received_end(output_index_));
+  const bool may_be_cut_off = (status.may_be_cut_off || is_beyond_copy) && can_switch_ && !has_successor;
   may_be_cut_off ? switch_advisor_.repeat_advice(request_.channel) : switch_advisor_.reset_backoff();
   // WatchAccepted would make a hedging viewer close its previous connection, although this edge has no
   // output either.

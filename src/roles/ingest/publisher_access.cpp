@@ -25,9 +25,13 @@ std::optional<Error> PublisherAccess::authorize_request(PublishRequest& request,
                                                         const std::optional<TokenVerdict>& verdict) {
   verdict_ = verdict.value_or(TokenVerdict{.grant = {.is_unrestricted = true}});
   if (auto refusal = check_blocks(request.channel.name)) return refusal;
+  if (!verdict_.grant.is_unrestricted && lacks_settings(request.channel.name))
+    return Error{.code = ErrorCode::unavailable,
+                 .message = "this ingest has not received the channel's settings yet"};
   request.channel.policy_settings = find_policy_settings(request);
   const OperatorSettings created = find_operator_settings(request);
-  if (!verdict_.grant.is_unrestricted) return restrict_request(request.channel, created);
+  if (!verdict_.grant.is_unrestricted)
+    return restrict_request(request.channel, created, find_broadcast_config(request));
   const ChannelSettings settings =
       apply_defaults(get_requested_settings(request.channel), verdict_.grant.settings);
   // Explicit values carry over to a new incarnation.
@@ -57,15 +61,40 @@ std::optional<Error> PublisherAccess::check_settings(const ChannelRequest& reque
                   : std::nullopt;
 }
 
+bool PublisherAccess::lacks_settings(const std::string& channel_name) const {
+  if (directory_.is_coordinator_reachable()) return false;
+  const ChannelEntry* entry = directory_.find_channel_by_name(channel_name);
+  return directory_.get_nodes().empty() || (entry != nullptr && !entry->config);
+}
+
 // An edit of the configuration applies only to later broadcasts.
-ChannelSettings PublisherAccess::find_policy_settings(const PublishRequest& request) const {
+const ChannelConfig* PublisherAccess::find_broadcast_config(const PublishRequest& request) const {
   const ChannelEntry* entry = directory_.find_channel(request.session.resumed_incarnation);
   if (entry == nullptr || entry->name != request.channel.name) {
     entry = directory_.find_channel_by_name(request.channel.name);
     if (entry != nullptr && !entry->is_broadcast_running()) entry = nullptr;
   }
-  if (entry == nullptr || !entry->config) return policy_.settings;
-  const ChannelRequest& live = entry->config->request;
+  return entry != nullptr && entry->config ? &*entry->config : nullptr;
+}
+
+std::vector<std::string> PublisherAccess::find_default_languages(const std::string& pipeline,
+                                                                 const ChannelConfig* broadcast) const {
+  if (broadcast == nullptr || get_effective_settings(*broadcast).pipeline != pipeline ||
+      !broadcast->request.languages.empty()) {
+    const auto found = policy_.default_languages.find(pipeline);
+    return found != policy_.default_languages.end() ? found->second : std::vector<std::string>();
+  }
+  std::vector<std::string> languages;
+  for (const OutputConfig& output : broadcast->outputs) {
+    if (output.language != original_language) languages.push_back(output.language);
+  }
+  return languages;
+}
+
+ChannelSettings PublisherAccess::find_policy_settings(const PublishRequest& request) const {
+  const ChannelConfig* broadcast = find_broadcast_config(request);
+  if (broadcast == nullptr) return policy_.settings;
+  const ChannelRequest& live = broadcast->request;
   if (!live.policy_settings.pipeline.empty()) return live.policy_settings;
   // Earlier releases did not store it.
   const bool has_policy_pipeline = !live.pipeline.empty() && live.pipeline == policy_.settings.pipeline;
@@ -81,7 +110,8 @@ OperatorSettings PublisherAccess::find_operator_settings(const PublishRequest& r
 }
 
 std::optional<Error> PublisherAccess::restrict_request(ChannelRequest& request,
-                                                       const OperatorSettings& created) {
+                                                       const OperatorSettings& created,
+                                                       const ChannelConfig* broadcast) {
   const PublishGrant& grant = verdict_.grant;
   ChannelSettings allowed = apply_operator_settings(grant.settings, created.settings);
   if (created.settings.pipeline.empty()) allowed = apply_defaults(allowed, request.policy_settings);
@@ -92,9 +122,7 @@ std::optional<Error> PublisherAccess::restrict_request(ChannelRequest& request,
     return make_refusal(
         "the publish token has no pipeline, and the cluster has no security.publish_pipeline");
   ChannelSettings expected = allowed;
-  const auto languages = policy_.default_languages.find(allowed.pipeline);
-  if (allowed.languages.empty() && languages != policy_.default_languages.end())
-    expected.languages = languages->second;
+  if (allowed.languages.empty()) expected.languages = find_default_languages(allowed.pipeline, broadcast);
   if (const auto conflict =
           find_conflict(apply_defaults(get_requested_settings(request), expected), expected))
     return refuse_value(conflict->requested, conflict->actual);

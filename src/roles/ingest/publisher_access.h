@@ -33,9 +33,16 @@ class PublisherAccess {
   const PerSource<uint32_t>& get_max_kbps() const { return max_kbps_; }
 
  private:
+  /// The ingest has just started, and cannot know yet what an operator has set for the channel.
+  bool lacks_settings(const std::string& channel_name) const;
+  /// Returns the configuration of the broadcast that `request` continues, or null.
+  const ChannelConfig* find_broadcast_config(const PublishRequest& request) const;
+  std::vector<std::string> find_default_languages(const std::string& pipeline,
+                                                  const ChannelConfig* broadcast) const;
   ChannelSettings find_policy_settings(const PublishRequest& request) const;
   OperatorSettings find_operator_settings(const PublishRequest& request) const;
-  std::optional<Error> restrict_request(ChannelRequest& request, const OperatorSettings& created);
+  std::optional<Error> restrict_request(ChannelRequest& request, const OperatorSettings& created,
+                                        const ChannelConfig* broadcast);
 
   const Directory& directory_;
   const PublishPolicy& policy_;

@@ -92,6 +92,7 @@ void PublisherConnection::handle_message(PublishRequest&& request) {
   if (const auto error = validate_request(request)) return close_with_error(*error);
   const auto verdict = context_.options.node.evaluate_token(request.channel.name, request.token);
   if (const auto error = access_.authorize_request(request, verdict)) {
+    if (error->code == ErrorCode::unavailable) return close_with_error(*error);
     const bool is_invalid = verdict && verdict->refusal;
     context_.refusals.add_refusal(request.channel.name,
                                   is_invalid ? RefusalCause::invalid_token : RefusalCause::unauthorized);

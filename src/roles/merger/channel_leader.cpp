@@ -18,8 +18,9 @@ ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, Playo
                state_.get_outputs().last_join_bundle, std::move(request_flush)),
       leases_(context, driver.get_work_budget(), driver.get_log().get_channel(), replica_.get_term(), state_,
               [this](Record record) { append(std::move(record)); }),
-      input_(runtime_, driver.get_log().get_channel(), state_,
-             [this](Record record) { append(std::move(record)); }) {
+      input_(
+          runtime_, driver.get_log().get_channel(), state_,
+          [this](Record record) { append(std::move(record)); }, context.timing.links) {
   if (state_.get_outputs().is_finished) finish_index_ = inherited_index_;
   leases_.handle_tick(replica_.get_commit_index());
 }

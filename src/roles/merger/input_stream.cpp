@@ -43,7 +43,7 @@ SourceTime find_reservation_end(SourceTime timestamp) {
 }  // namespace
 
 InputStream::InputStream(Runtime& runtime, ChannelId channel, const MergeState& state,
-                         std::function<void(Record)> append)
+                         std::function<void(Record)> append, const Timing& links)
     : runtime_(runtime),
       channel_(channel),
       state_(state),
@@ -51,7 +51,8 @@ InputStream::InputStream(Runtime& runtime, ChannelId channel, const MergeState& 
       append_(std::move(append)),
       last_unit_time_(runtime.now() - input_.pause.idle_time),
       pause_timer_(input_.pause, runtime.get_observed_time()),
-      takeover_(runtime.get_observed_time()) {
+      link_timing_(links),
+      takeover_(runtime.get_observed_time(), links) {
   for (const Source source : all_sources) activity_[source].pacer = BacklogPacer(state.get_config(), source);
 }
 
@@ -154,7 +155,7 @@ void InputStream::open_input(Link& link, const OpenInput& message) {
     end_cause_ = {.code = ErrorCode::capacity_exhausted, .message = get_end_reason()};
   }
   highest_attempt_ = session.attempt;
-  takeover_ = TakeoverPolicy(runtime_.get_observed_time());
+  takeover_ = TakeoverPolicy(runtime_.get_observed_time(), link_timing_);
   publisher_.emplace(Publisher{
       .link = &link,
       .stream = message.stream,
@@ -280,7 +281,7 @@ void InputStream::log_due_suspensions() {
 
 bool InputStream::is_successor_waiting() const {
   return publisher_->is_backup && end_reason_.empty() && last_backup_request_time_ &&
-         runtime_.get_observed_time() - *last_backup_request_time_ < TakeoverPolicy::timeout;
+         runtime_.get_observed_time() - *last_backup_request_time_ < takeover_.get_timeout();
 }
 
 bool InputStream::awaits_session_confirmation() const {
@@ -494,7 +495,7 @@ void InputStream::handle_tick() {
   const Instant now = runtime_.get_observed_time();
   // A suspended session has not stopped, so no backup replaces it.
   const bool is_suspended = publisher_ && !input_.suspension_reason.empty();
-  if (is_suspended) takeover_ = TakeoverPolicy(now);
+  if (is_suspended) takeover_ = TakeoverPolicy(now, link_timing_);
   if (input_.is_ended) return;
 
   // While logged units await their commit, the next ones may wait in the ingest.

@@ -19,7 +19,7 @@ class InputStream {
  public:
   /// `append` logs a record and applies it to `state` before it returns.
   InputStream(Runtime& runtime, ChannelId channel, const MergeState& state,
-              std::function<void(Record)> append);
+              std::function<void(Record)> append, const Timing& links = default_timing);
   /// Tells the ingest to find the next leader.
   ~InputStream();
 
@@ -191,6 +191,7 @@ class InputStream {
   std::optional<Instant> jump_confirmation_deadline_;
   // The rest in observed time.
   PauseTimer pause_timer_;
+  Timing link_timing_;
   TakeoverPolicy takeover_;
   std::optional<Instant> last_backup_request_time_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/core/timing.h"
 #include "base/core/unit.h"
 
 namespace tracksplit {
@@ -10,12 +11,15 @@ namespace tracksplit {
 /// Decides when a backup session takes a channel over from the current one. Times are observed times.
 class TakeoverPolicy {
  public:
-  /// A session that has sent no unit for this long has stopped.
-  static constexpr Duration timeout = 600ms;
-
   /// The current session has opened its stream at `now`.
-  explicit TakeoverPolicy(Instant now)
-      : last_arrival_time_(now), last_unit_time_(now), last_input_time_(now) {}
+  explicit TakeoverPolicy(Instant now, const Timing& links = default_timing)
+      : timeout_(std::max(min_timeout, links.get_reply_timeout() + links.get_retry_delay())),
+        last_arrival_time_(now),
+        last_unit_time_(now),
+        last_input_time_(now) {}
+
+  /// A session that has sent no unit for this long has stopped. It covers a failover of the session's link.
+  Duration get_timeout() const { return timeout_; }
 
   void record_unit(const Unit& unit, Instant now) {
     last_arrival_time_ = last_unit_time_ = now;
@@ -29,24 +33,28 @@ class TakeoverPolicy {
   void record_backpressure(Instant now) {
     const Duration elapsed = now - std::exchange(last_unit_time_, now);
     // Every unit awaits its commit briefly, which must not keep a session of repetitions from being replaced.
-    if (now - last_arrival_time_ >= timeout / 4) last_input_time_ += elapsed;
+    if (now - last_arrival_time_ >= timeout_ / 4) last_input_time_ += elapsed;
   }
 
   /// A backup has new frames from its encoder.
   void record_backup_input(Instant now) {
-    if (now - last_input_time_ >= timeout) ++backup_input_count_;
+    if (now - last_input_time_ >= timeout_) ++backup_input_count_;
   }
 
   /// A session that only repeats a picture has either a still source or a hung encoder. It counts as hung
   /// once this pause is its longest so far, and a backup has had input twice during it. One input is not
   /// enough, because two encoders need not send at the same moments.
   bool allows_takeover(Instant now) const {
-    return now - last_unit_time_ >= timeout ||
-           (backup_input_count_ >= 2 && now - last_input_time_ >= longest_pause_ + timeout);
+    return now - last_unit_time_ >= timeout_ ||
+           (backup_input_count_ >= 2 && now - last_input_time_ >= longest_pause_ + timeout_);
   }
-  bool is_takeover_near(Instant now) const { return now - last_unit_time_ >= timeout / 4; }
+  bool is_takeover_near(Instant now) const { return now - last_unit_time_ >= timeout_ / 4; }
 
  private:
+  /// Encoders pause this long whatever the links do.
+  static constexpr Duration min_timeout = 600ms;
+
+  Duration timeout_;
   Instant last_arrival_time_;
   /// The same, or the end of a later backpressure.
   Instant last_unit_time_;

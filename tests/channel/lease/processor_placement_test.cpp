@@ -45,6 +45,15 @@ TEST_F(ProcessorPlacementTest, ReplaysTakeIdleProcessorsRoundRobin) {
   EXPECT_EQ(counts, (std::map<NodeId, int>{{NodeId{1}, 2}, {NodeId{2}, 2}, {NodeId{3}, 2}}));
 }
 
+TEST_F(ProcessorPlacementTest, PoolIsNotExhaustedWithinTheConnectTimeout) {
+  const ProcessorHandle processor = add_lanes(0);
+  processor->health = ProcessorHealth::disconnected;
+  processor->dial_time = now;
+  placement.set_covers_pool(true);
+  EXPECT_FALSE(placement.is_exhaustion_certain(now + 1999ms, 2s));
+  EXPECT_TRUE(placement.is_exhaustion_certain(now + 2s, 2s));
+}
+
 TEST_F(ProcessorPlacementTest, OwnZoneWinsOnlyPlannedLeasesOnSimilarlyIdleProcessors) {
   struct Case {
     uint64_t local_microcores;

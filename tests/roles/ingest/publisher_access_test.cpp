@@ -173,6 +173,39 @@ TEST_F(PublisherAccessTest, RequestMayNameTheDefaultLanguagesOfAGrantedPipeline)
   EXPECT_THAT(authorize_request(verdict), HasSubstr("the operator has set languages=es,fr,de,ja"));
 }
 
+TEST_F(PublisherAccessTest, EditedDefaultLanguagesApplyOnlyToLaterBroadcasts) {
+  const TokenVerdict verdict{.grant = {{"studio"}}};
+  ASSERT_EQ(authorize_request(verdict), "");
+  ChannelConfig channel = expand_channel();
+  channel.defaults.languages = {"it"};
+  channel.outputs = {{.language = "it"}};
+  ChannelEntry& entry = state.channels[ChannelId{1}];
+  entry = {.id = ChannelId{1}, .name = "news", .state = ChannelState::live, .config = channel};
+  request.channel.languages = {"it"};
+  ASSERT_EQ(authorize_request(verdict), "");
+  EXPECT_EQ(check_settings(channel), "");
+
+  entry.state = ChannelState::ended;
+  request.channel.languages = {"it"};
+  EXPECT_THAT(authorize_request(verdict), HasSubstr("does not allow languages=it"));
+}
+
+TEST_F(PublisherAccessTest, IngestWithoutTheChannelsSettingsAsksForARetry) {
+  const auto get_code = [&] {
+    return access.authorize_request(request, TokenVerdict{}).value_or(Error{}).code;
+  };
+  const ChannelConfig channel = expand_channel();
+  state.is_coordinator_reachable = false;
+  state.nodes.clear();
+  EXPECT_EQ(get_code(), ErrorCode::unavailable);
+  state.nodes[NodeId{1}] = {.id = NodeId{1}};
+  ChannelEntry& entry = state.channels[ChannelId{1}];
+  entry = {.id = ChannelId{1}, .name = "news", .state = ChannelState::live};
+  EXPECT_EQ(get_code(), ErrorCode::unavailable);
+  entry.config = channel;
+  EXPECT_EQ(authorize_request(), "");
+}
+
 TEST_F(PublisherAccessTest, EditedPolicyAppliesOnlyToLaterBroadcasts) {
   for (const ChannelSettings& earlier : {ChannelSettings{"media", {"it"}}, {"studio", {"fr"}}}) {
     state.channels.clear();

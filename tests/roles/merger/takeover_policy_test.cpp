@@ -23,6 +23,12 @@ TEST(TakeoverPolicyTest, RepetitionsOfAHangingEncoderDoNotKeepTheChannel) {
   EXPECT_EQ(find_takeover_time(21s), 27s);
 }
 
+TEST(TakeoverPolicyTest, TakeoverWaitsForTheFailoverOfALinkWithALongerTimeout) {
+  const TakeoverPolicy policy(Instant(), {.silence_timeout = 1s});
+  EXPECT_FALSE(policy.allows_takeover(Instant(2s)));
+  EXPECT_TRUE(policy.allows_takeover(Instant(2100ms)));
+}
+
 TEST(TakeoverPolicyTest, SilenceIsAnnouncedBeforeTheTakeover) {
   const TakeoverPolicy policy{Instant()};
   EXPECT_FALSE(policy.is_takeover_near(Instant(100ms)));

@@ -169,6 +169,20 @@ TEST_P(LastingPartitionTest, ChannelsStartWhileAMergerReachesNoOther) {
   expect_late_channels();
 }
 
+TEST_P(LastingPartitionTest, ChannelsStartOnThreeMergersWithOneBrokenLink) {
+  plan.cluster.node_counts[Role::merger] = 3;
+  add_late_channels();
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  get_network().partition(replicas[0]->host, replicas[1]->host);
+  expect_late_channels();
+  const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
+  for (const auto& [id, channel] : directory.get_channels()) {
+    EXPECT_EQ(channel.replicas.size(), replication_factor) << channel.name;
+    EXPECT_FALSE(channel.has_two_voters) << channel.name;
+  }
+}
+
 TEST_P(LastingPartitionTest, ChannelsStartWhileAMergerReachesNoVideoProcessor) {
   add_late_channels();
   start_run();

@@ -12,14 +12,13 @@ class ReusedIdTest : public ScriptedRunTest {
     run.emplace(plan);
     ASSERT_TRUE(run->get_simulation().run_until([this] { return get_cluster().is_ready(); }, 10s));
     run_for(2s);
-    const MemoryStoreState backup = get_cluster().get_metadata();
-    std::map<NodeId, Bytes> caches;
+    backup = get_cluster().get_metadata();
     for (const SimulatedNode& node : get_cluster().get_nodes())
       caches[node.data.id] = node.data.directory_cache;
-    run->start_channels();
-    run_for(3s);
-    replicas = list_replicas();
-    get_workload().get_publisher_host().pause();
+  }
+
+  /// Restarts all nodes but `replicas`.
+  void restore_backup() {
     for (SimulatedNode& node : get_cluster().get_nodes()) {
       SimulatedCluster::cut_power(node);
       node.data.directory_cache = caches.at(node.data.id);
@@ -29,6 +28,22 @@ class ReusedIdTest : public ScriptedRunTest {
       if (std::ranges::count(replicas, &node) == 0) get_cluster().start_node(node);
     }
     run_for(5s);
+  }
+
+  ChannelId find_channel_id(const std::string& name) {
+    const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
+    const ChannelEntry* entry = directory.find_channel_by_name(name);
+    return entry != nullptr ? entry->id : ChannelId::none;
+  }
+
+  ChannelId start_and_forget_channel() {
+    run->start_channels();
+    run_for(3s);
+    const ChannelId id = find_channel_id("news");
+    replicas = list_replicas();
+    get_workload().get_publisher_host().pause();
+    restore_backup();
+    return id;
   }
 
   void start_replicas() {
@@ -42,22 +57,32 @@ class ReusedIdTest : public ScriptedRunTest {
                                        .channel = {.name = "sport", .rates = {.video = {40ms, 100}}}},
                       Publisher::Handlers{});
     run_for(3s);
-    const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
-    const ChannelEntry* entry = directory.find_channel_by_name("sport");
-    return entry != nullptr ? entry->id : ChannelId::none;
+    return find_channel_id("sport");
   }
 
+  MemoryStoreState backup;
+  std::map<NodeId, Bytes> caches;
   std::vector<SimulatedNode*> replicas;
   std::optional<Publisher> publisher;
 };
 
 TEST_F(ReusedIdTest, NewChannelSkipsTheIdOfAStoredLog) {
+  // The second restore skips only the same ids as this one.
+  restore_backup();
+  const ChannelId id = start_and_forget_channel();
   start_replicas();
-  EXPECT_EQ(start_other_channel(), ChannelId{2});
+  EXPECT_EQ(to_integer(start_other_channel()), to_integer(id) + 1);
+}
+
+TEST_F(ReusedIdTest, NewChannelSkipsTheIdsOfMergersThatReturnLate) {
+  const ChannelId id = start_and_forget_channel();
+  EXPECT_GT(start_other_channel(), id);
 }
 
 TEST_F(ReusedIdTest, MergerThatReturnsLateDiscardsItsLogOfAReusedId) {
-  ASSERT_EQ(start_other_channel(), ChannelId{1});
+  restore_backup();
+  const ChannelId id = start_and_forget_channel();
+  ASSERT_EQ(start_other_channel(), id);
   start_replicas();
   for (const SimulatedNode* merger : replicas)
     EXPECT_EQ(merger->process->service->get_status().gauges["replica_count"], 0);

@@ -33,7 +33,10 @@ AdminReply add_block(ClusterState& state, const AccessBlock& block) {
   const std::set<AccessBlock>& blocks = state.get_view().get_blocks();
   const bool is_token = block.kind == BlockKind::credential && is_token_id(block.name);
   const size_t limit = is_token ? max_block_count_for_tokens : max_block_count;
-  if (blocks.size() >= limit && !blocks.contains(block)) {
+  // An operator cannot remove the other kinds.
+  const size_t count =
+      blocks.size() - std::distance(blocks.lower_bound({BlockKind::lost_merger}), blocks.end());
+  if (count >= limit && !blocks.contains(block)) {
     return {AdminOutcome::capacity_exhausted,
             fmt::format("{} is not blocked: the directory has max_block_count={}; allow unused ones first",
                         describe_block(block), limit)};
@@ -86,16 +89,48 @@ AdminReply remove_block(ClusterState& state, const AccessBlock& block) {
   return announce_block(state, block, "is allowed again");
 }
 
-ChannelRequest complete_creation(const ClusterState& state, ChannelRequest request) {
+AdminRequest complete_creation(const ClusterState& state, AdminRequest creation) {
+  ChannelRequest& request = creation.channel;
   const ChannelEntry* latest = state.get_view().find_channel_by_name(request.name);
   if (latest != nullptr && latest->is_broadcast_running()) {
+    const OperatorSettings created = get_operator_settings(latest, request.format);
     set_requested_settings(request,
-                           apply_operator_settings(get_requested_settings(request),
-                                                   get_operator_settings(latest, request.format).settings));
+                           apply_operator_settings(get_requested_settings(request), created.settings));
+    for (const Source source : all_sources) {
+      if (creation.max_kbps[source] == 0 && created.max_kbps[source] != 0)
+        request.rates[source].kbps = creation.max_kbps[source] = created.max_kbps[source];
+    }
   }
   if (request.pipeline.empty() && request.format == MediaFormat::h264_aac)
     request.pipeline = state.get_policy().publish_pipeline.value_or("");
-  return request;
+  return creation;
+}
+
+std::optional<AdminReply> check_creation(const ClusterState& state, const AdminRequest& creation) {
+  const ChannelEntry* channel = state.get_view().find_channel_by_name(creation.channel.name);
+  if (channel == nullptr || channel->state > ChannelState::live || !channel->config) return std::nullopt;
+  const ChannelConfig& config = *channel->config;
+  const auto make_conflict = [](const std::string& requested, const std::string& actual) {
+    return AdminReply{
+        AdminOutcome::conflict,
+        fmt::format("{} cannot be applied to the live channel, which has {}; end its stream first", requested,
+                    actual)};
+  };
+  // A creation that omits the format is synthetic, and applies to either.
+  if (creation.channel.format == MediaFormat::h264_aac && config.request.format == MediaFormat::synthetic)
+    return make_conflict("format=h264_aac", "format=synthetic");
+  for (const Source source : all_sources) {
+    const uint32_t limit = creation.max_kbps[source];
+    const uint32_t kbps = config.request.rates[source].kbps;
+    const uint32_t previous_limit = config.operator_max_kbps[source];
+    // The publisher would stay on the air only until it next reconnects.
+    if (channel->session_id != 0 && limit != 0 && limit < kbps &&
+        (previous_limit == 0 || limit < previous_limit)) {
+      const char* key = source == Source::video ? "video_kbps" : "audio_kbps";
+      return make_conflict(fmt::format("{}={}", key, limit), fmt::format("{}={}", key, kbps));
+    }
+  }
+  return std::nullopt;
 }
 
 AdminReply adopt_channel(ClusterState& state, ChannelId id, const AdminRequest& creation) {

@@ -12,8 +12,11 @@ AdminReply stop_channel(ClusterState& state, const std::string& name);
 AdminReply revoke_credential(ClusterState& state, const std::string& id);
 AdminReply check_credential(const ClusterState& state, const TokenVerdict& verdict);
 AdminReply remove_block(ClusterState& state, const AccessBlock& block);
-/// Returns the channel of a `channel create`. Without a pipeline, it gets the one that its publishers would.
-ChannelRequest complete_creation(const ClusterState& state, ChannelRequest request);
+/// Adds what a `channel create` omits from the running broadcast. Without a pipeline, it gets the one that
+/// its publishers would.
+AdminRequest complete_creation(const ClusterState& state, AdminRequest creation);
+/// Refuses a `creation` that the format or the publisher of the live channel contradicts.
+std::optional<AdminReply> check_creation(const ClusterState& state, const AdminRequest& creation);
 /// Makes the settings of an operator's `creation` binding for the publishers of the channel that it opened,
 /// and holds the channel for another publisher_timeout.
 AdminReply adopt_channel(ClusterState& state, ChannelId id, const AdminRequest& creation);

@@ -366,7 +366,6 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
   if (predecessor != nullptr) {
     inherit_timeline(state_, channel, *predecessor);
     channel.follows_interruption = follows_interruption;
-    channel.has_two_voters = channel.replicas.size() < replication_factor;
   } else if (latest == nullptr && start.lost_incarnation != ChannelId::none) {
     channel.timeline_start = std::min(start.lost_incarnation, id);
   }

@@ -12,11 +12,6 @@ constexpr Duration max_failover_sync_delay = 100ms;
 /// The detection of a failure, an election and the first commit.
 constexpr Duration failover_time = 3 * default_timing.silence_timeout;
 
-/// A report has only the fastest sync of its interval, so one good report does not clear a slow disk.
-bool has_slow_disk(const ClusterState& state, const NodeStatus& status) {
-  return state.now() < status.slow_sync_time + 4 * load_report_interval;
-}
-
 /// False if the disks are slow everywhere, as on a shared volume. A successor would then gain nothing.
 bool has_fast_quorum(const ClusterState& state) {
   const auto is_fast = [&](const auto& item) {
@@ -57,6 +52,10 @@ bool are_mergers_returning(const ClusterState& state) {
 }
 
 }  // namespace
+
+bool has_slow_disk(const ClusterState& state, const NodeStatus& status) {
+  return state.now() < status.slow_sync_time + 4 * load_report_interval;
+}
 
 bool is_leader_overloaded(const ClusterState& state, const ChannelEntry& channel) {
   const NodeId leader = state.get_status(channel.id).leader;
@@ -110,6 +109,11 @@ std::optional<Error> check_quorum_loss(const ClusterState& state, const LostInca
       }
     }
   }
+  // Every commit waits for a slow disk, and channels would leave those disks only after seconds.
+  const auto is_slow = [&](NodeId merger) {
+    return may_be_running(merger) && has_slow_disk(state, state.get_status(merger));
+  };
+  if (std::ranges::count_if(channel->replicas, is_slow) >= 2 && has_fast_quorum(state)) return std::nullopt;
   // A failover spares viewers a discontinuity, so it gets its time unless it is known to be slow.
   const bool is_failover_pending =
       lost.is_only_stalled && lost.unreachable_mergers.size() == 1 &&

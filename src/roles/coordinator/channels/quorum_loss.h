@@ -7,6 +7,9 @@ namespace tracksplit {
 /// A vote and the first commit take up to three syncs. With these, a successor is faster than a failover.
 inline constexpr Duration slow_sync_delay = 200ms;
 
+/// A report has only the fastest sync of its interval, so one good report does not clear a slow disk.
+bool has_slow_disk(const ClusterState& state, const NodeStatus& status);
+
 /// Whether channels leave the leader of `channel` for a severe lack of CPU time. Its followers cannot commit
 /// without it, and its handover can take longer than a successor.
 bool is_leader_overloaded(const ClusterState& state, const ChannelEntry& channel);

@@ -1,6 +1,10 @@
 #include "roles/coordinator/metadata/directory_recovery.h"
 
+#include <spdlog/spdlog.h>
+
 #include "adapters/directory/control_link.h"
+#include "roles/coordinator/cluster_state.h"
+#include "roles/coordinator/metadata/unverified_edits.h"
 
 namespace tracksplit {
 namespace {
@@ -25,11 +29,27 @@ bool DirectoryRecovery::is_complete(Instant now, bool is_view_pending) const {
   return now >= deadline_ + (is_view_pending ? view_transfer_timeout : 0us);
 }
 
+bool DirectoryRecovery::awaits_merger_view(const ClusterState& state) {
+  if (!newest_ || has_merger_view() || state.now() >= deadline_ + state.get_policy().lost_timeout)
+    return false;
+  if (has_disputed_block_) return true;
+  const std::set<AccessBlock>& stored_blocks = state.get_view().get_blocks();
+  std::set<AccessBlock> kept_blocks(newest_->blocks.begin(), newest_->blocks.end());
+  kept_blocks.merge(list_missing_edits(stored_blocks, kept_blocks));
+  has_disputed_block_ = std::ranges::any_of(stored_blocks, [&](const AccessBlock& block) {
+    return block.kind <= BlockKind::credential && !kept_blocks.contains(block);
+  });
+  if (has_disputed_block_)
+    spdlog::warn(
+        "the restore waits for a merger, because the store has stops or revocations that nodes lack");
+  return has_disputed_block_;
+}
+
 void DirectoryRecovery::add_config(ChannelConfigNotice notice) {
   configs_.add_copy(notice.channel, std::move(notice.config));
 }
 
-void DirectoryRecovery::add_view(const NodeEntry& node, DirectoryUpdate snapshot) {
+void DirectoryRecovery::add_view(const NodeEntry& node, DirectoryUpdate snapshot, Instant now) {
   const bool has_empty_placement = std::ranges::any_of(
       snapshot.channels, [](const ChannelEntry& channel) { return channel.replicas.empty(); });
   if (!snapshot.is_snapshot || snapshot.version.cluster_id != cluster_id_ || has_empty_placement ||
@@ -37,6 +57,8 @@ void DirectoryRecovery::add_view(const NodeEntry& node, DirectoryUpdate snapshot
     return;
   contributors_.insert(node.id);
   if (node.role == Role::merger && snapshot.version.number > merger_version_) {
+    // The other mergers are probably returning too, perhaps with newer views.
+    if (has_disputed_block_ && !has_merger_view()) deadline_ = now + collection_time;
     merger_version_ = snapshot.version.number;
     merger_blocks_ = snapshot.blocks;
   }

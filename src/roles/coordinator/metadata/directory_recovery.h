@@ -8,6 +8,8 @@
 
 namespace tracksplit {
 
+class ClusterState;
+
 /// No cluster reaches this version number, and the next ones do not overflow.
 inline constexpr uint64_t max_reported_version = uint64_t{1} << 62;
 
@@ -27,11 +29,14 @@ class DirectoryRecovery {
   uint64_t get_cluster_id() const { return cluster_id_; }
   bool has_view_from(NodeId node) const { return contributors_.contains(node); }
   void add_config(ChannelConfigNotice notice);
-  void add_view(const NodeEntry& node, DirectoryUpdate snapshot);
+  void add_view(const NodeEntry& node, DirectoryUpdate snapshot, Instant now);
   bool has_merger_view() const { return merger_version_ != 0; }
 
   /// Every running node has had the time to send its view.
   bool is_complete(Instant now, bool is_view_pending) const;
+  /// The views lack a block of `state`, and only a merger's view can lift it. That view is awaited for at
+  /// most the lost timeout.
+  bool awaits_merger_view(const ClusterState& state);
   /// Returns the newest view, with the newest configuration of each channel; empty if no node sent a view.
   /// It also has the blocks of the newest view of a merger, so that the key of an ingest or an edge, which
   /// face the internet, cannot undo a stop or a revocation.
@@ -45,6 +50,7 @@ class DirectoryRecovery {
   /// Of the newest view of a merger.
   uint64_t merger_version_ = 0;
   std::vector<AccessBlock> merger_blocks_;
+  bool has_disputed_block_ = false;
   ConfigCopies configs_;
 };
 

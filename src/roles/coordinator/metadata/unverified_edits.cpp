@@ -42,4 +42,15 @@ std::set<AccessBlock> list_missing_edits(const std::set<AccessBlock>& stored_blo
   return blocks;
 }
 
+std::vector<ChannelEntry> list_edited_entries(const ClusterState& state,
+                                              const std::vector<AccessBlock>& restored) {
+  std::vector<ChannelEntry> entries;
+  for (const AccessBlock& edit :
+       list_missing_edits(state.get_view().get_blocks(), {restored.begin(), restored.end()})) {
+    const ChannelEntry* entry = state.get_view().find_channel_by_name(edit.name);
+    if (entry != nullptr && edit == make_entry_edit(edit.name)) entries.push_back(*entry);
+  }
+  return entries;
+}
+
 }  // namespace tracksplit

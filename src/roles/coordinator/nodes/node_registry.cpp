@@ -172,15 +172,19 @@ bool NodeRegistry::is_link_state_known() const {
   return 2 * connected_count >= up_count;
 }
 
+size_t NodeRegistry::count_mergers() const {
+  return std::ranges::count_if(state_.get_view().get_nodes(), [](const auto& item) {
+    return item.second.role == Role::merger && item.second.state != NodeState::lost;
+  });
+}
+
 bool NodeRegistry::has_merger_majority() const {
-  size_t merger_count = 0;
   size_t connected_count = 0;
   for (const auto& [id, node] : state_.get_view().get_nodes()) {
     if (node.role != Role::merger || node.state == NodeState::lost) continue;
-    ++merger_count;
     connected_count += state_.get_status(id).is_connected ? 1 : 0;
   }
-  return 2 * connected_count > merger_count;
+  return 2 * connected_count > count_mergers();
 }
 
 void NodeRegistry::check_timeouts() {

@@ -28,7 +28,9 @@ class NodeRegistry {
   /// The grace period has ended, or half of the mergers have connected. Nodes find a new coordinator at
   /// nearly the same time, so the absence of another one then confirms an ingest's report of its failure.
   bool is_link_state_known() const;
-  /// More than half of the mergers that are not lost are connected.
+  /// Those that are not lost.
+  size_t count_mergers() const;
+  /// More than half of them are connected.
   bool has_merger_majority() const;
   /// Marks, declares lost or removes the nodes that have been disconnected for long enough.
   void check_timeouts();

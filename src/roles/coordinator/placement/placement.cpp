@@ -6,6 +6,7 @@
 
 #include "base/core/timing.h"
 #include "roles/coordinator/admission/admission.h"
+#include "roles/coordinator/channels/quorum_loss.h"
 #include "roles/coordinator/placement/connectivity.h"
 
 namespace tracksplit {
@@ -29,8 +30,9 @@ constexpr int64_t max_planned_incoming_count = 8;
 constexpr int64_t max_zone_incoming_count = 32;
 
 /// One report is too little to move work away from a merger, but enough to prefer another.
-bool is_likely_overloaded(const NodeStatus& status) {
-  return status.was_evacuated || status.signal.get_level() == LoadLevel::severe;
+bool is_likely_overloaded(const ClusterState& state, const NodeStatus& status) {
+  return status.was_evacuated || status.signal.get_level() == LoadLevel::severe ||
+         has_slow_disk(state, status);
 }
 
 /// The cause is unknown, so the retry tries other mergers.
@@ -79,7 +81,7 @@ const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>
     const NodeStatus& status = state.get_status(id);
     return std::tuple(
         has_broken_link(state, id, members), status.is_partitioned,
-        shares_machine(state, members, NodeId::none, *candidate.node), is_likely_overloaded(status),
+        shares_machine(state, members, NodeId::none, *candidate.node), is_likely_overloaded(state, status),
         has_avoided_member && candidate.node->is_avoided, candidate.incoming_count / max_zone_incoming_count,
         count_members_in_zone(state, members, NodeId::none, candidate.node->zone), status.load.is_cut_off,
         has_failed_start(state, id), candidate.incoming_count / incoming_batch_size, candidate.delays_start);
@@ -104,7 +106,7 @@ NodeId choose_leader(const ClusterState& state, const std::vector<Candidate>& ca
     if (ingest_entry != nullptr && candidate.node->zone == ingest_entry->zone)
       leader_weight -= weight / 2 + leader_weight * zone_slack_percent / 100;
     const NodeId id = candidate.node->id;
-    return std::tuple(is_poorly_connected(state, id), is_likely_overloaded(state.get_status(id)),
+    return std::tuple(is_poorly_connected(state, id), is_likely_overloaded(state, state.get_status(id)),
                       candidate.node->is_avoided, has_failed_start(state, id), candidate.delays_start,
                       leader_weight, candidate.usage->demand.weight);
   };
@@ -210,8 +212,8 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
     }
     std::vector<Candidate> candidates = eligible;
     const NodeId member = choose_member(state, candidates, replicas, demand.weight).node->id;
-    // A new log needs the answers of all its members.
-    if (replicas.size() >= replica_count && has_broken_link(state, member, replicas)) break;
+    // A new log needs the answers of all its members. One that joins later needs only a link to the leader.
+    if (replicas.size() >= min_replica_count && has_broken_link(state, member, replicas)) break;
     replicas.push_back(member);
   }
   return replicas;

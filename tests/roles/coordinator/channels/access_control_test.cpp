@@ -56,6 +56,48 @@ TEST_F(AccessControlTest, RevokedTokensLeaveEntriesForStopsAndKeys) {
   EXPECT_TRUE(state.get_view().get_blocks().contains({BlockKind::channel, "news"}));
 }
 
+TEST_F(AccessControlTest, LostMergersDoNotCountTowardTheLimitOfRevocations) {
+  DirectoryUpdate snapshot;
+  for (uint64_t id = 1; id <= 50'000; ++id) snapshot.blocks.push_back(make_lost_merger_block(NodeId{id}));
+  ClusterState state(policy_, snapshot);
+  EXPECT_EQ(revoke_credential(state, std::string(32, 'f')).outcome, AdminOutcome::ok);
+}
+
+TEST_F(AccessControlTest, CreationForH264IsRefusedOnASyntheticChannel) {
+  ChannelRequest request = make_request("news");
+  ASSERT_EQ(execute_request({AdminAction::create_channel, "news", request}), AdminOutcome::ok);
+  request.format = MediaFormat::h264_aac;
+  EXPECT_EQ(execute_request({AdminAction::create_channel, "news", request}), AdminOutcome::conflict);
+}
+
+TEST_F(AccessControlTest, RepeatedCreationKeepsTheBitRateLimit) {
+  AdminRequest creation{AdminAction::create_channel, "news", make_request("news")};
+  creation.channel.rates.video.kbps = creation.max_kbps.video = 500;
+  ASSERT_EQ(execute_request(creation), AdminOutcome::ok);
+  creation.channel.rates.video.kbps = 2500;
+  creation.max_kbps = {};
+  ASSERT_EQ(execute_request(creation), AdminOutcome::ok);
+  const ChannelConfig& config = get_view().find_channel_by_name("news")->config.value();
+  EXPECT_EQ(config.operator_max_kbps.video, 500);
+  EXPECT_EQ(config.request.rates.video.kbps, 500);
+}
+
+TEST_F(AccessControlTest, BitRateLimitBelowTheLivePublishersIsRefused) {
+  edit_report_ = [](ChannelReport& report) {
+    report.timeline_limit = SourceTime(timeline_reservation);
+    report.session_id = 7;
+  };
+  const ChannelId id = start_channel("news");
+  kill_coordinator(get_leader());
+  simulation_.run_for(3s);
+  ASSERT_EQ(get_entry(id).session_id, 7);
+  AdminRequest creation{AdminAction::create_channel, "news", make_request("news")};
+  creation.max_kbps.video = --creation.channel.rates.video.kbps;
+  EXPECT_EQ(execute_request(creation), AdminOutcome::conflict);
+  creation.max_kbps.video = ++creation.channel.rates.video.kbps;
+  EXPECT_EQ(execute_request(creation), AdminOutcome::ok);
+}
+
 TEST_F(AccessControlTest, ChannelThatIsStoppedWhileItStartsNeverGoesLive) {
   edit_report_ = [](ChannelReport& report) { report.is_started = false; };
   ingest_->directory->open_channel(make_request("news"), {}, [](const OpenResult&) {});

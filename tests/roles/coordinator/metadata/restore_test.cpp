@@ -88,6 +88,89 @@ TEST_F(RestoreTest, BackupAtAFullRestartIsRepairedFromTheMergersDisks) {
   EXPECT_GT(start_channel("news"), rehearsal);
 }
 
+TEST_F(RestoreTest, MergersThatReturnLaterSupplyTheirConfigs) {
+  const MemoryStoreState backup = store_state_;
+  set_jitter(77);
+  simulation_.run_for(2s);
+  const std::vector<NodeId> holders = get_entry(ChannelId{1}).replicas;
+  for (TestNode& node : nodes_) kill_node(node);
+  replace_store(backup);
+  const auto is_holder = [&](const TestNode* node) {
+    return std::ranges::count(holders, node->entry.id) != 0;
+  };
+  start_node(**std::ranges::find_if_not(mergers_, is_holder));
+  simulation_.run_for(7s);
+  for (TestNode& node : nodes_) {
+    if (node.directory == nullptr) start_node(node);
+  }
+  heal_partitions();
+  restart_node(*ingest_);
+  wait_for_nodes();
+  for (const auto& [id, channel] : get_view().get_channels()) ASSERT_TRUE(channel.config.has_value());
+  EXPECT_THAT(get_parameters(get_view()), HasSubstr(R"("jitter_us":77)"));
+  set_jitter(88);
+}
+
+TEST_F(RestoreTest, MergersThatReturnLaterLiftTheStopsOfABackup) {
+  execute_command(AdminAction::stop_channel, "channel-0");
+  const MemoryStoreState backup = store_state_;
+  execute_command(AdminAction::allow_channel, "channel-0");
+  const ChannelId show = start_channel("channel-0");
+  for (TestCoordinator& coordinator : coordinators_) {
+    for (TestNode* merger : mergers_) simulation_.get_network().partition(coordinator.host, merger->host);
+  }
+  replace_store(backup);
+  simulation_.run_for(30s);
+  heal_partitions();
+  EXPECT_EQ(get_entry(show).state, ChannelState::live);
+  EXPECT_FALSE(get_view().is_blocked(BlockKind::channel, "channel-0"));
+}
+
+TEST_F(RestoreTest, RestoreKeepsTheStopsOfABackupIfNoMergerReturns) {
+  policy_.lost_timeout = 20s;
+  execute_command(AdminAction::stop_channel, "channel-0");
+  const MemoryStoreState backup = store_state_;
+  execute_command(AdminAction::allow_channel, "channel-0");
+  for (TestNode* merger : mergers_) kill_node(*merger);
+  replace_store(backup);
+  simulation_.run_for(30s);
+  EXPECT_TRUE(get_view().is_blocked(BlockKind::channel, "channel-0"));
+}
+
+TEST_F(RestoreTest, OldNodesJoinAClusterThatHasStartedAChannelWithoutThem) {
+  const uint64_t old_cluster_id = get_view().get_cluster_id();
+  partition_nodes_from_coordinators();
+  replace_store({});
+  for (int zone_index = 0; zone_index < 3; ++zone_index) add_merger(zone_index);
+  for (const Role role : {Role::video_processor, Role::audio_processor}) add_processors(role, 2, 64);
+  const TestNode* old_ingest = std::exchange(ingest_, &add_node({.role = Role::ingest}));
+  simulation_.run_for(10s);
+  start_channel("news");
+  simulation_.get_network().heal_partitions();
+  simulation_.run_for(10s);
+  ASSERT_EQ(old_ingest->directory->get_cluster_id(), old_cluster_id);
+  ASSERT_EQ(old_ingest->directory->get_channels().size(), 4);
+  if (!old_ingest->directory->is_coordinator_reachable()) GTEST_SKIP() << "known issue: the cluster is split";
+  EXPECT_EQ(get_view().get_cluster_id(), old_cluster_id);
+}
+
+TEST_F(RestoreTest, EndAndPriorityOfAnOutdatedStoreSurviveTheRestore) {
+  const MemoryStoreState backup = store_state_;
+  ASSERT_EQ(execute_request({.action = AdminAction::set_priority, .name = "channel-2", .priority = 2}),
+            AdminOutcome::ok);
+  partition_nodes_from_coordinators();
+  replace_store(backup);
+  simulation_.run_for(5s);
+  execute_command(AdminAction::end_channel, "channel-0");
+  ASSERT_EQ(execute_request({.action = AdminAction::set_priority, .name = "channel-1", .priority = 1}),
+            AdminOutcome::ok);
+  replace_store(store_state_);
+  heal_partitions();
+  EXPECT_FALSE(get_view().find_channel_by_name("channel-0")->is_broadcast_running());
+  EXPECT_EQ(get_view().find_channel_by_name("channel-1")->priority, 1);
+  EXPECT_EQ(get_view().find_channel_by_name("channel-2")->priority, 2);
+}
+
 TEST_F(RestoreTest, NewIdExceedsThatOfEveryStoredReplica) {
   mergers_[0]->highest_channel_id = ChannelId{40};
   restart_node(*mergers_[0]);

@@ -50,6 +50,17 @@ TEST_F(NodeRegistryTest, LostMergerIsRefusedAfterItsEntryHasExpiredAndTheStoreWa
   EXPECT_TRUE(get_status("*")["revoked_ids"].empty());
 }
 
+TEST_F(NodeRegistryTest, PausedNodeIgnoresADrainThatHasFailed) {
+  start_cluster(4);
+  TestNode& merger = *mergers_[0];
+  merger.host.pause();
+  EXPECT_EQ(execute_request({AdminAction::drain_node, merger.entry.name}), AdminOutcome::conflict);
+  merger.host.resume();
+  simulation_.run_for(2s);
+  EXPECT_EQ(merger.directory->get_self().state, NodeState::up);
+  EXPECT_EQ(execute_request({AdminAction::drain_node, merger.entry.name}), AdminOutcome::ok);
+}
+
 TEST_F(NodeRegistryTest, DrainIsConfirmedOnlyIfTheNodeHasReceivedIt) {
   start_cluster(4);
   TestNode& merger = *mergers_[0];

@@ -1,0 +1,10 @@
+# Viewers stayed at an edge that reached only an outdated replica
+
+- **Found by:** the simulator, in `double_failures` seeds 1102, 810056 and 810273.
+- **Symptom:** The leader, a follower, the ingest and one edge were cut off together, and kept the channel running. Viewers of the other edge got nothing until the
+  partition ended.
+- **Cause:** That edge read the third replica as a provisional last copy, and assumed that no edge could have more. So it accepted hedges beyond the end of the copy, and
+  advised no switch.
+- **Fix:** While most mergers of such a live channel are unreachable, the edge advises a viewer at the end of the copy to switch, and accepts no hedge there.
+- **Cost:** If the quorum is really lost, viewers hedge in vain until there is a successor.
+- **Test:** `FleetStallTest.ViewersLeaveAnEdgeThatReachesOnlyAProvisionalLastCopy`. It failed without the fix.
