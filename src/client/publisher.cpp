@@ -8,6 +8,7 @@
 #include "client/reconnecting_connection.h"
 #include "client/reference_resender.h"
 #include "client/unit_window.h"
+#include "protocol/client/backup_messages.h"
 
 namespace tracksplit {
 namespace {
@@ -79,6 +80,7 @@ class Publisher::Impl {
     std::optional<Error> interruption;
     std::optional<ChannelSuspension> suspension;
     bool is_waiting = false;
+    bool is_delayed = false;
     bool is_finished = false;
     std::optional<Error> final_error;
   };
@@ -100,13 +102,13 @@ class Publisher::Impl {
 
   void send_unit(const Unit& unit) {
     connection_.send(PublishUnit{unit});
-    references_.record_sent_unit(unit, options_.channel.format);
+    references_.record_sent_unit(unit);
     first_unsent_sequence_[unit.source] = unit.sequence + 1;
   }
 
   void handle_frame(const Frame& frame) {
-    dispatch_frame<PublishAck, PublishAccepted, PublishWaiting, ChannelSuspension>(
-        frame, [this](const auto& message) { handle_message(message); });
+    dispatch_frame<PublishAck, PublishAccepted, PublishWaiting, PublishDelayed, PublishForwarded,
+                   ChannelSuspension>(frame, [this](const auto& message) { handle_message(message); });
     notify_handler();
   }
 
@@ -115,7 +117,18 @@ class Publisher::Impl {
     apply_progress(ack.progress);
   }
 
+  void handle_message(const PublishForwarded& forwarded) {
+    if (!std::exchange(is_streaming_, false)) return;
+    for (const Source source : all_sources) {
+      const uint64_t end = std::max(forwarded.end_sequence[source], min_unsent_sequence_[source]);
+      if (end >= first_unsent_sequence_[source]) continue;
+      first_unsent_sequence_[source] = end;
+      if (source == Source::video) references_.record_rewind();
+    }
+  }
+
   void handle_message(const PublishWaiting&) { notifications_.is_waiting = true; }
+  void handle_message(const PublishDelayed&) { notifications_.is_delayed = true; }
   void handle_message(const ChannelSuspension& suspension) {
     is_suspended_ = !suspension.reason.empty();
     notifications_.suspension = suspension;
@@ -144,6 +157,7 @@ class Publisher::Impl {
     notifications_.accepted_address = connection_.get_address();
     // The ingest repeats a suspension that still lasts.
     if (is_suspended_) handle_message(ChannelSuspension{});
+    min_unsent_sequence_ = first_unsent_sequence_;
     apply_progress(accepted.progress);
     if (is_finished_) return;
     is_streaming_ = true;
@@ -164,6 +178,9 @@ class Publisher::Impl {
     rejected_ranges_.insert(rejected_ranges_.end(), progress.rejected.begin(), progress.rejected.end());
     for (const Source source : all_sources) {
       while (auto unit = window_.pop_below(source, progress.next_sequence[source])) {
+        // The units of a suspension are rejected without being forwarded.
+        min_unsent_sequence_[source] = std::max(min_unsent_sequence_[source], unit->sequence + 1);
+        first_unsent_sequence_[source] = std::max(first_unsent_sequence_[source], unit->sequence + 1);
         const auto reason = find_reject_reason(*unit);
         if (!reason) timestamp_offset_ = progress.timestamp_offset;
         add_outcome(std::move(*unit), reason ? UnitOutcome::rejected : UnitOutcome::acknowledged, reason);
@@ -189,8 +206,8 @@ class Publisher::Impl {
     is_streaming_ = false;
     if (is_retryable(cause)) {
       if (is_incarnation_lost(cause.code) && session_.resumed_incarnation != ChannelId::none) {
-        if (connection_.is_accepted()) references_.record_reported_loss(session_.attempt + 1);
         leave_incarnation();
+        if (connection_.is_accepted()) references_.record_reported_loss(session_.attempt + 1);
         // The publisher reconnects to the same ingest, which knows the next incarnation. Another ingest may
         // be in a partition with the lost log.
         connection_.reconnect_after(0us);
@@ -212,6 +229,7 @@ class Publisher::Impl {
   }
 
   void leave_incarnation() {
+    abandon_units(first_unsent_sequence_, UnitOutcome::unknown);
     if (timestamp_offset_) {
       lost_incarnation_ = std::exchange(session_.resumed_incarnation, ChannelId::none);
       session_.timestamp_offset = *timestamp_offset_;
@@ -223,7 +241,6 @@ class Publisher::Impl {
     }
     session_.first_sequence = first_unsent_sequence_;
     rejected_ranges_.clear();
-    abandon_units(first_unsent_sequence_, UnitOutcome::unknown);
   }
 
   void finish(const Error& cause) {
@@ -246,6 +263,7 @@ class Publisher::Impl {
   }
 
   void add_outcome(Unit unit, UnitOutcome outcome, std::optional<RejectReason> reason) {
+    references_.record_outcome(unit, options_.channel.format);
     if (handlers_->on_outcome) notifications_.outcomes.push_back({std::move(unit), outcome, reason});
   }
 
@@ -257,6 +275,7 @@ class Publisher::Impl {
       if (handler && is_publisher_alive) handler(arguments...);
     };
     if (events.is_waiting) call(handlers->on_waiting);
+    if (events.is_delayed) call(handlers->on_delayed);
     if (events.accepted_address) {
       call(handlers->on_accepted, ChannelId(session_.resumed_incarnation), *events.accepted_address);
     }
@@ -278,7 +297,10 @@ class Publisher::Impl {
   UnitWindow window_;
   ReferenceResender references_;
   PerSource<uint64_t> next_sequence_;
+  /// No merger can have a unit from here on.
   PerSource<uint64_t> first_unsent_sequence_;
+  /// PublishForwarded says nothing about the units below: they are settled, or were on an earlier connection.
+  PerSource<uint64_t> min_unsent_sequence_;
   PerSource<uint64_t> settled_sequence_;
   std::vector<RejectedRange> rejected_ranges_;
   Notifications notifications_;

@@ -9,22 +9,27 @@
 
 namespace tracksplit {
 
-/// Keeps the reference frames that a publisher has sent. After a lost incarnation, video
+/// Keeps the reference frames before a publisher's window. After a lost incarnation, video
 /// continues from the ingests' copies, unless an ingest has failed too. Only then are they sent again,
 /// because on a slow uplink they delay the frames that follow.
 class ReferenceResender {
  public:
-  void record_sent_unit(const Unit& unit, MediaFormat format) {
-    if (unit.source != Source::video) return;
-    frames_.add_frame(unit, get_video_history_duration(format));
-    if (!first_keyframe_sequence_ && unit.has_flag(unit_flags::keyframe))
+  void record_sent_unit(const Unit& unit) {
+    if (unit.source == Source::video && !first_keyframe_sequence_ && unit.has_flag(unit_flags::keyframe))
       first_keyframe_sequence_ = unit.sequence;
   }
+  /// `unit` has left the window.
+  void record_outcome(const Unit& unit, MediaFormat format) {
+    if (unit.source == Source::video) frames_.add_frame(unit, get_video_history_duration(format));
+  }
+  /// The session continues before the last frame that was sent, so the ingest's copy may be of a later group.
+  void record_rewind() { first_keyframe_sequence_.reset(); }
 
   /// The ingest has reported the lost incarnation on the connection that carried the units, so it runs. That
   /// is assumed to last if the very next request, `next_attempt`, is accepted.
   void record_reported_loss(uint64_t next_attempt) {
-    if (first_keyframe_sequence_ && *first_keyframe_sequence_ <= frames_.get_frames().front().sequence)
+    const std::vector<Unit>& frames = frames_.get_frames();
+    if (first_keyframe_sequence_ && !frames.empty() && *first_keyframe_sequence_ <= frames.front().sequence)
       orderly_attempt_ = next_attempt;
   }
 

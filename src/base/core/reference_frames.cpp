@@ -29,6 +29,10 @@ void ReferenceFrames::add_frame(const Unit& frame, Duration history_duration) {
   }
 }
 
+void ReferenceFrames::remove_frames_from(uint64_t sequence) {
+  erase_frames(std::ranges::lower_bound(frames_, sequence, {}, &Unit::sequence), frames_.end());
+}
+
 std::span<const Unit> ReferenceFrames::find_frames_before(uint64_t sequence) const {
   auto first = frames_.end();
   while (first != frames_.begin() && std::prev(first)->sequence + 1 == sequence)

@@ -21,6 +21,7 @@ class ReferenceFrames {
   /// Keeps the frames since the last keyframe that is `history_duration` older than the newest frame. Beyond
   /// max_gop_frame_count or max_gop_size, it drops the earlier groups of pictures, or else `frame`.
   void add_frame(const Unit& frame, Duration history_duration = 0us);
+  void remove_frames_from(uint64_t sequence);
   /// Returns the longest run of consecutive frames from a keyframe to the one before `sequence`.
   std::span<const Unit> find_frames_before(uint64_t sequence) const;
   bool is_complete_before(uint64_t sequence) const { return !find_frames_before(sequence).empty(); }

@@ -4,6 +4,7 @@
 #include "media/gateway/encoder_addresses.h"
 #include "media/gateway/media_gateway.h"
 #include "media/gateway/problem_log.h"
+#include "media/gateway/session_order.h"
 
 namespace tracksplit {
 
@@ -16,6 +17,7 @@ struct GatewayContext {
   ReservationUpdate update_reservation;
   ProblemLog problems;
   EncoderAddresses addresses;
+  SessionOrder session_order;
 };
 
 }  // namespace tracksplit

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/core/timing.h"
+
 namespace tracksplit {
 namespace {
 
@@ -13,6 +15,9 @@ constexpr size_t max_first_frame_count = 100;
 constexpr size_t max_queued_frame_count = 1 << 16;
 /// Over twice the time after which a silent session loses its channel.
 constexpr Duration takeover_timeout = 1500ms;
+/// An accepted session that makes no progress for this long no longer delays its successors' requests: its
+/// log may be lost, and the leader keeps their order otherwise.
+constexpr Duration progress_timeout = default_timing.get_operation_timeout();
 constexpr Duration missing_picture_timeout = 3s;
 /// How long a closed connection waits for its first acceptance. It bounds the memory of an encoder that keeps
 /// reconnecting during an outage. An accepted session waits until the cluster acknowledges or refuses it.
@@ -20,11 +25,14 @@ constexpr Duration acceptance_timeout = 10min;
 
 }  // namespace
 
+bool MediaPublisher::FrameQueue::can_push(const MediaFrame& frame) const {
+  return size + frame.payload.size() <= max_queued_media_size && frames.size() < max_queued_frame_count;
+}
+
 void MediaPublisher::FrameQueue::push(MediaFrame frame) {
-  size += frame.payload.size();
-  if (size > max_queued_media_size || frames.size() == max_queued_frame_count) {
+  if (!can_push(frame))
     throw MediaError(fmt::format("{} bytes are waiting for the cluster to accept the channel", size));
-  }
+  size += frame.payload.size();
   frames.push_back(std::move(frame));
 }
 
@@ -41,6 +49,8 @@ MediaPublisher::MediaPublisher(GatewayContext& context, PublisherOptions options
       builder_([this](Unit unit) {
         if (state_ != State::discarding) publish_unit(std::move(unit));
       }),
+      order_entry_(context.session_order, options_.channel.name,
+                   [this] { return end_time_ && is_delivering(); }),
       last_picture_time_(context.loop.get_observed_time()),
       last_video_input_time_(last_picture_time_) {}
 
@@ -52,11 +62,7 @@ void MediaPublisher::add_frame(MediaFrame frame) {
 
 void MediaPublisher::handle_tick() {
   const Instant now = context_.loop.get_observed_time();
-  if (state_ == State::waiting && now - wait_start_time_ >= takeover_timeout) {
-    spdlog::info("encoder waits as a backup: channel={:?}", get_channel_name());
-    state_ = State::discarding;
-    output_ = {};
-  }
+  if (state_ == State::waiting && now - wait_start_time_ >= takeover_timeout) start_discarding();
   run_step([&] { normalizer_.handle_tick(context_.loop.now(), now); });
 }
 
@@ -77,11 +83,13 @@ const char* MediaPublisher::take_loss() {
     return "has lost frames because its converter failed and was restarted";
   if (std::exchange(has_rejected_video_, false))
     return "sends video that is too late for the output, which skips it up to the next keyframe";
+  if (std::exchange(has_unknown_outcome_, false))
+    return "may have lost the frames that were on their way to mergers when those failed";
   return nullptr;
 }
 
 std::optional<RefusalCause> MediaPublisher::classify_refusal() const {
-  if (state_ != State::measuring) return std::nullopt;
+  if (state_ > State::queued) return std::nullopt;
   return reservation_.get_refusal() ? RefusalCause::unauthorized : RefusalCause::unusable_stream;
 }
 
@@ -109,6 +117,7 @@ void MediaPublisher::process_frames() {
   }
   if (end_time_ && !std::exchange(is_normalizer_finished_, true)) normalizer_.finish_stream();
   normalizer_.emit_frames();
+  if (state_ == State::queued && !order_entry_.is_blocked()) request_channel();
   if (state_ != State::publishing) return;
   reservation_.raise_limit(incarnation_);
   builder_.set_frame_interval(std::max(reservation_.get_frame_interval(),
@@ -121,6 +130,7 @@ void MediaPublisher::process_frames() {
 
 void MediaPublisher::handle_normalized_frame(MediaFrame frame) {
   if (frame.source == Source::video) last_picture_time_ = context_.loop.get_observed_time();
+  if (state_ == State::waiting && !output_.can_push(frame)) start_discarding();
   if (state_ != State::discarding) {
     output_.push(std::move(frame));
   } else if (frame.source == Source::audio) {
@@ -128,7 +138,10 @@ void MediaPublisher::handle_normalized_frame(MediaFrame frame) {
     // after a takeover.
     builder_.add_frame(std::move(frame));
   }
-  if (state_ == State::measuring && has_measured_video()) request_channel();
+  if (state_ == State::measuring && has_measured_video()) {
+    state_ = State::queued;
+    options_.channel = reservation_.declare_video();
+  }
 }
 
 bool MediaPublisher::has_measured_video() const {
@@ -138,7 +151,6 @@ bool MediaPublisher::has_measured_video() const {
 
 void MediaPublisher::request_channel() {
   state_ = State::requesting;
-  options_.channel = reservation_.declare_video();
   options_.is_backup = true;
   publisher_.emplace(
       context_.loop, options_,
@@ -152,6 +164,10 @@ void MediaPublisher::request_channel() {
                 state_ = State::finished;
                 if (error) refusal_ = error->message;
               },
+          .on_interrupted =
+              [this](const Error&) {
+                if (state_ == State::waiting) state_ = State::requesting;
+              },
           .on_waiting =
               [this] {
                 if (state_ == State::discarding)
@@ -159,13 +175,28 @@ void MediaPublisher::request_channel() {
                 if (state_ != State::requesting) return;
                 state_ = State::waiting;
                 wait_start_time_ = context_.loop.get_observed_time();
-              }});
+              },
+          .on_delayed = [this] { wait_start_time_ = context_.loop.get_observed_time(); }});
+}
+
+void MediaPublisher::start_discarding() {
+  spdlog::info("encoder waits as a backup: channel={:?} discarded_frame_count={}", get_channel_name(),
+               output_.frames.size());
+  state_ = State::discarding;
+  output_ = {};
+}
+
+bool MediaPublisher::is_delivering() const {
+  if (state_ < State::publishing) return state_ != State::discarding;
+  return !is_finished() && publisher_->get_buffered_size() > 0 &&
+         context_.loop.get_observed_time() - progress_time_ < progress_timeout;
 }
 
 void MediaPublisher::handle_acceptance(ChannelId incarnation, const std::string& address) {
   spdlog::info("encoder is publishing: channel={:?} incarnation={} ingest={}", get_channel_name(),
                to_integer(incarnation), address);
   incarnation_ = incarnation;
+  progress_time_ = context_.loop.get_observed_time();
   if (state_ == State::discarding) normalizer_.get_video().request_keyframe();
   state_ = std::max(state_, State::publishing);
   run_step();
@@ -182,6 +213,8 @@ void MediaPublisher::publish_unit(Unit unit) {
 void MediaPublisher::handle_outcome(const Unit& unit, UnitOutcome outcome,
                                     std::optional<RejectReason> reason) {
   lost_unit_count_ += outcome == UnitOutcome::acknowledged ? 0 : 1;
+  has_unknown_outcome_ |= outcome == UnitOutcome::unknown;
+  progress_time_ = context_.loop.get_observed_time();
   if (unit.source != Source::video || reason != RejectReason::late) return;
   has_rejected_video_ = true;
   // The cluster rejects the rest of the group too.

@@ -37,6 +37,8 @@ class MediaPublisher {
   enum class State : uint8_t {
     /// Collects the frames from which the request is made.
     measuring,
+    /// An earlier connection of this gateway has not delivered its frames yet.
+    queued,
     requesting,
     /// Another encoder has the channel. It may be this one's previous connection, so the frames are kept.
     waiting,
@@ -50,6 +52,7 @@ class MediaPublisher {
     std::vector<MediaFrame> frames;
     size_t size = 0;
 
+    bool can_push(const MediaFrame& frame) const;
     void push(MediaFrame frame);
   };
 
@@ -59,6 +62,9 @@ class MediaPublisher {
   void handle_normalized_frame(MediaFrame frame);
   bool has_measured_video() const;
   void request_channel();
+  void start_discarding();
+  /// Whether a later session of the channel would overtake frames of this one.
+  bool is_delivering() const;
   void handle_acceptance(ChannelId incarnation, const std::string& address);
   void publish_unit(Unit unit);
   void handle_outcome(const Unit& unit, UnitOutcome outcome, std::optional<RejectReason> reason);
@@ -81,11 +87,15 @@ class MediaPublisher {
   /// Of the last published keyframe; empty while a new one is requested.
   std::optional<SourceTime> last_keyframe_time_;
   bool has_rejected_video_ = false;
+  bool has_unknown_outcome_ = false;
   bool is_normalizer_finished_ = false;
   /// False for the frames whose measurement showed that the video must be scaled down.
   bool is_picture_reserved_ = true;
-  /// The times from here on are observed times.
+  SessionOrder::Entry order_entry_;
+  /// The times from here on are observed times. Since this one, the other encoder has been live.
   Instant wait_start_time_;
+  /// Of the last acceptance or outcome.
+  Instant progress_time_;
   /// The creation time before the first frame.
   Instant last_picture_time_;
   Instant last_video_input_time_;

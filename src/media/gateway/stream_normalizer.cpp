@@ -15,7 +15,9 @@ constexpr size_t max_entry_count = 4096;
 constexpr size_t max_caught_up_request_count = 2;
 /// One for each source, and some that are finishing.
 constexpr size_t max_converter_count = 6;
-constexpr int max_failure_count = 3;
+/// Per source.
+constexpr size_t max_failure_count = 3;
+constexpr Duration failure_window = 10min;
 /// No picture is shown this long before it is decoded.
 constexpr Duration min_composition_offset = -1s;
 
@@ -52,11 +54,12 @@ StreamNormalizer::StreamNormalizer(ConverterPool& pool, Handlers handlers)
 void StreamNormalizer::add_frame(MediaFrame frame, Instant now, Instant observed_time) {
   check_payload_size(frame);
   if (frame.composition_offset < min_composition_offset) frame.composition_offset = 0us;
-  last_arrival_times_[frame.source] = observed_time;
+  last_arrival_times_[frame.source] = observed_time_ = observed_time;
   timeline_.add_frame(std::move(frame), now);
 }
 
 void StreamNormalizer::handle_tick(Instant now, Instant observed_time) {
+  observed_time_ = observed_time;
   for (const std::weak_ptr<ConverterProcess>& running : running_converters_) {
     if (const auto converter = running.lock()) converter->check_progress(observed_time);
   }
@@ -168,7 +171,10 @@ void StreamNormalizer::check_converters() {
   for (const Source source : all_sources) {
     if (!converters_[source] || !converters_[source]->get_failure()) continue;
     const std::string failure = *converters_[source]->get_failure();
-    if (++failure_count_ > max_failure_count) throw MediaError(failure);
+    std::erase_if(failure_times_[source],
+                  [&](Instant time) { return observed_time_ - time >= failure_window; });
+    if (failure_times_[source].size() == max_failure_count) throw MediaError(failure);
+    failure_times_[source].push_back(observed_time_);
     has_restarted_converter_ = true;
     spdlog::warn("restarting a converter: cause={:?}", failure);
     source == Source::video ? video_.reset_decoder() : converters_.audio.reset();

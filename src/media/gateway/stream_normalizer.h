@@ -52,7 +52,7 @@ class StreamNormalizer {
   bool start_converter(Source source);
   void send_request(ConversionRequest request);
   void handle_result(ConverterProcess& converter, ConversionResult result);
-  /// Replaces failed converters, a few times.
+  /// Replaces failed converters, unless those of one source keep failing.
   void check_converters();
   double estimate_cores(Source source) const;
 
@@ -71,7 +71,9 @@ class StreamNormalizer {
   /// In observed time.
   PerSource<std::optional<Instant>> last_arrival_times_;
   Duration last_video_time_{};
-  int failure_count_ = 0;
+  /// The observed times of the failures within failure_window.
+  PerSource<std::deque<Instant>> failure_times_;
+  Instant observed_time_;
   bool has_restarted_converter_ = false;
 };
 

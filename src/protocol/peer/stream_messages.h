@@ -70,8 +70,11 @@ struct OpenInput {
 /// Answers the OpenInput of a backup while another session is sending units. The ingest asks again.
 struct InputOccupied {
   static constexpr MessageType type = 319;
+  static constexpr size_t base_field_count = 2;
   StreamKey stream;
   bool is_takeover_near = false;
+  /// The other session's units wait in the leader, so they do not show that its source still runs.
+  bool has_backlog = false;
 };
 
 struct InputUnit {

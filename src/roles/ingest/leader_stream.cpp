@@ -35,11 +35,11 @@ void LeaderStream::send_unit(Unit unit) {
   unit_times_[unit.source].push_back({unit.sequence, runtime_.now()});
   InputUnit message{key_, std::move(unit)};
   if (link_ != nullptr) {
-    if (queue_ == nullptr) {
+    if (queue_ == nullptr && !has_deferred_units() && !is_holding_units()) {
       send_to_leader(message);
     } else {
       deferred_units_.push_back(message.unit);
-      queue_->schedule_send();
+      flush_messages();
     }
   }
   window_.push(std::move(message.unit));
@@ -120,8 +120,14 @@ void LeaderStream::send_suspension(const PerSource<uint64_t>& end_sequence, cons
     sent_end_[source] = std::max(sent_end_[source], end_sequence[source]);
 }
 
+bool LeaderStream::is_holding_units() const {
+  if (!is_backup_ || link_ == nullptr) return false;
+  // A SendQueue bounds the units in flight itself, and its overloaded leader is often late.
+  return !is_answered_ || (queue_ == nullptr && !send_times_.empty() && !link_->is_responsive());
+}
+
 void LeaderStream::flush_messages() {
-  if (link_ == nullptr) return;
+  if (link_ == nullptr || (has_deferred_units() && is_holding_units())) return;
   if (queue_ != nullptr && has_deferred_units()) return queue_->schedule_send();
   send_deferred_units(deferred_units_.size());
 }
@@ -149,7 +155,7 @@ size_t LeaderStream::count_units_in(Duration duration) const {
 }
 
 Duration LeaderStream::get_deferred_time() const {
-  if (deferred_units_.empty()) return 0us;
+  if (deferred_units_.empty() || is_holding_units()) return 0us;
   const Unit& unit = deferred_units_.front();
   return runtime_.now() -
          std::ranges::lower_bound(unit_times_[unit.source], unit.sequence, {}, &UnitTime::sequence)->time;

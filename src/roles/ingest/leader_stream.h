@@ -55,6 +55,9 @@ class LeaderStream {
   /// The total source time of the acknowledged units.
   Duration get_served_time() const { return std::max(served_times_.video, served_times_.audio); }
   bool has_deferred_units() const { return !deferred_units_.empty(); }
+  /// A backup's units are deferred while the leader may have failed, because only those that no leader has
+  /// been sent can continue in a successor. See PublishForwarded.
+  bool is_holding_units() const;
   size_t count_units_in_flight() const { return send_times_.size(); }
   /// The units per second that the publisher has declared.
   double get_unit_rate() const;
@@ -72,6 +75,8 @@ class LeaderStream {
   void apply_progress(const PublishProgress& progress);
 
   const StreamKey& get_key() const { return key_; }
+  /// The sequence numbers after the last unit that any leader has been sent.
+  const PerSource<uint64_t>& get_forwarded_end() const { return forwarded_end_; }
   /// Null while the stream is closed.
   Link* get_link() const { return link_; }
   /// The current leader has accepted the stream.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include "base/core/check.h"
+#include "protocol/client/backup_messages.h"
 
 namespace tracksplit {
 namespace {
@@ -199,6 +200,7 @@ void PublisherConnection::detach_channel() {
   if (state_ == State::accepted && context_.directory.find_channel(stream_->get_key().channel) != nullptr)
     context_.rates_by_channel[stream_->get_key().channel] = rates_;
   stream_->close(true);
+  forwarded_end_ = stream_->get_forwarded_end();
   const size_t erased_count = context_.connections_by_channel.erase({stream_->get_key().channel, id_});
   TRACKSPLIT_CHECK(erased_count == 1);
   context_.leaders.untrack_channel(stream_->get_key().channel);
@@ -276,8 +278,10 @@ void PublisherConnection::handle_message(const InputOccupied& message) {
   stream_->close(false);
   context_.leaders.confirm_leader(message.stream.channel);
   outage_monitor_.record_progress(context_.runtime.get_observed_time());
+  if (!message.has_backlog) delay_report_time_ = context_.runtime.now();
   if (state_ == State::awaiting_takeover && !message.is_takeover_near) return;
   set_state(State::awaiting_takeover);
+  is_waiting_backup_ = true;
   send(PublishWaiting{});
 }
 
@@ -324,6 +328,7 @@ void PublisherConnection::handle_tick() {
     if (Link* link = context_.leaders.find_leader_link(stream_->get_key().channel)) handle_leader(*link);
   }
   if (stream_) report_deferred_units();
+  if (!is_closed()) report_takeover_delay();
   if (stream_) check_leader();
   if (stream_ && state_ == State::accepted && !pending_error_) check_rates();
   if (!is_closed()) check_state_timeout();
@@ -345,6 +350,15 @@ void PublisherConnection::report_deferred_units() {
     deferral_report_time_ = now;
     stream_->get_link()->send(InputDeferred{stream_->get_key()});
   }
+}
+
+void PublisherConnection::report_takeover_delay() {
+  const Instant now = context_.runtime.now();
+  if (!is_waiting_backup_ || state_ == State::accepted || state_ == State::leaving ||
+      now - delay_report_time_ < default_timing.silence_timeout)
+    return;
+  delay_report_time_ = now;
+  send(PublishDelayed{});
 }
 
 void PublisherConnection::send_heartbeat() {
@@ -602,6 +616,8 @@ void PublisherConnection::send_error(const Error& error) {
   spdlog::info("closed publisher connection: channel={:?} code={} cause={:?}", request_.channel.name,
                to_integer(cause.code), cause.message);
   writer_->flush_ack();
+  if (is_backup_ && state_ == State::accepted)
+    send(PublishForwarded{stream_ ? stream_->get_forwarded_end() : forwarded_end_});
   send(cause);
 }
 

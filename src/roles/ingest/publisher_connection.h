@@ -90,6 +90,7 @@ class PublisherConnection {
   bool is_suspended_by_ingest() const { return suspension_.get_node() == context_.directory.get_self_id(); }
 
   void report_deferred_units();
+  void report_takeover_delay();
   void check_state_timeout();
   /// Asks for a higher reservation if the publisher exceeds the current one.
   void check_rates();
@@ -119,6 +120,8 @@ class PublisherConnection {
   PublishRequest request_;
   PublisherAccess access_{context_.directory, context_.options.publish_policy};
   bool is_backup_ = false;
+  /// It has been sent PublishWaiting, possibly for an earlier incarnation.
+  bool is_waiting_backup_ = false;
   bool is_continuation_ = false;
   /// Why the request cannot take the channel over. The directory lists a stream as live until its output is
   /// complete, so this is final only once the leader has confirmed that the stream has not ended.
@@ -136,9 +139,13 @@ class PublisherConnection {
   Instant unread_backlog_end_time_;
   /// Since then, the leader has seen nothing of the units that wait in this ingest.
   Instant deferral_report_time_;
+  /// Of the last PublishDelayed, or of a later InputOccupied without a backlog.
+  Instant delay_report_time_;
   std::vector<NodeId> limiting_mergers_;
   Suspension suspension_;
   std::optional<LeaderStream> stream_;
+  /// That of `stream_` when it was detached.
+  PerSource<uint64_t> forwarded_end_;
   /// Set from the acceptance on.
   std::shared_ptr<ReferenceFrames> references_;
   uint32_t stream_open_count_ = 0;

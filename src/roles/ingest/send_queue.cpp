@@ -26,7 +26,7 @@ constexpr double increase_gain = 1.0 / 3;
 constexpr Duration max_acknowledgement_gap = default_timing.silence_timeout;
 
 bool can_send(const LeaderStream& stream) {
-  return stream.has_deferred_units() &&
+  return stream.has_deferred_units() && !stream.is_holding_units() &&
          stream.count_units_in_flight() < stream.count_units_in(max_stream_in_flight_duration);
 }
 

@@ -29,6 +29,8 @@ constexpr Duration reference_timeout = 3 * default_timing.heartbeat_interval;
 constexpr Duration max_video_lag = 400ms;
 /// Covers a commit and the round trip to a distant publisher.
 constexpr Duration overlap_timeout = silence_timeout / 2;
+/// The source time of the waiting units from which a session counts as behind its source.
+constexpr Duration min_backlog = 250ms;
 
 Source get_other_source(Source source) { return source == Source::video ? Source::audio : Source::video; }
 
@@ -135,7 +137,8 @@ void InputStream::open_input(Link& link, const OpenInput& message) {
              !takeover_.allows_takeover(runtime_.get_observed_time())) {
     last_backup_request_time_ = runtime_.get_observed_time();
     if (message.has_new_input) takeover_.record_backup_input(*last_backup_request_time_);
-    return link.send(InputOccupied{message.stream, takeover_.is_takeover_near(*last_backup_request_time_)});
+    return link.send(
+        InputOccupied{message.stream, takeover_.is_takeover_near(*last_backup_request_time_), has_backlog()});
   } else {
     append_(SessionRecord{session.id, session.first_sequence});
     // A backup probably lacks the same source, and waiting for that would stall the output.
@@ -176,6 +179,11 @@ void InputStream::open_input(Link& link, const OpenInput& message) {
 void InputStream::handle_message(Link& /*link*/, const ReferenceFrame& message) {
   if (has_video_started() || message.unit.source != Source::video) return;
   if (message.session_id != timeline_.session_id) return;
+  if (message.session_id == input_.session_id) {
+    // The previous ingest also sends the frames that it never forwarded, which the session may publish here.
+    if (message.unit.sequence >= input_.sources.video.next_sequence) return;
+    references_.remove_frames_from(input_.sources.video.next_sequence);
+  }
   references_.add_frame(message.unit, get_video_history_duration(state_.get_config().request.format));
   // A group of pictures can take longer than the timeout to arrive.
   if (publisher_) publisher_->reference_deadline = runtime_.now() + reference_timeout;
@@ -277,6 +285,12 @@ void InputStream::log_due_suspensions() {
     append_(std::move(suspensions.front().second));
     if (!input_.suspension_reason.empty()) log_gaps_after_last_units();
   }
+}
+
+bool InputStream::has_backlog() const {
+  if (!publisher_ || publisher_->waiting_units.empty()) return false;
+  const auto& units = publisher_->waiting_units;
+  return units[units.get_end() - 1].timestamp - units.front().timestamp >= min_backlog;
 }
 
 bool InputStream::is_successor_waiting() const {

@@ -3,11 +3,12 @@
 #include <gmock/gmock.h>
 
 #include <list>
+#include <set>
 
 #include "media/gateway/clip/ffmpeg_process.h"
 #include "media/gateway/clip/flash_and_beep.h"
 #include "media/gateway/media_gateway.h"
-#include "protocol/client/client_messages.h"
+#include "protocol/client/backup_messages.h"
 
 namespace tracksplit {
 
@@ -16,6 +17,7 @@ class MediaGatewayTest : public testing::Test {
  protected:
   void handle_message(Connection& connection, const PublishRequest& message) {
     request = message;
+    session_ids.insert(message.session.id);
     if (!reservation) reservation = message.channel;
     if (is_occupied) return connection.send(PublishWaiting{});
     refusal ? connection.send(*refusal) : connection.send(PublishAccepted{ChannelId{1}, progress});
@@ -47,7 +49,8 @@ class MediaGatewayTest : public testing::Test {
   bool run_until(const std::function<bool()>& condition) {
     const Instant deadline = loop.now() + 120s;
     const PeriodicTimer timer(loop, 50ms, [&] {
-      for (const auto& connection : connections) connection->send(Heartbeat{});
+      for (const auto& connection : connections)
+        is_takeover_delayed ? connection->send(PublishDelayed{}) : connection->send(Heartbeat{});
       if (condition() || loop.now() > deadline) loop.stop();
     });
     loop.run();
@@ -101,8 +104,10 @@ class MediaGatewayTest : public testing::Test {
   bool is_first_frame_late = false;
   /// Another publisher has the channel.
   bool is_occupied = false;
+  bool is_takeover_delayed = false;
   std::optional<Error> refusal;
   PublishRequest request;
+  std::set<uint64_t> session_ids;
   PublishProgress progress;
   PerSource<std::vector<Unit>> units;
 };

@@ -143,6 +143,30 @@ TEST_F(MediaGatewayTest, FinishedStreamWaitsForItsAcknowledgement) {
   EXPECT_EQ(units.video.size(), 120);
 }
 
+TEST_F(MediaGatewayTest, SessionBehindABacklogKeepsItsFrames) {
+  is_occupied = is_takeover_delayed = true;
+  ASSERT_EQ(publish_clip({.is_real_time = false}, get_rtmp_url()), "");
+  ASSERT_TRUE(run_until([&] { return reservation.has_value(); }));
+  const Instant takeover_time = loop.now() + 3s;
+  run_until([&] { return loop.now() >= takeover_time; });
+  is_occupied = false;
+  connections.clear();
+  ASSERT_TRUE(run_until([&] { return progress.is_ended; }));
+  EXPECT_EQ(units.video.size(), 120);
+}
+
+TEST_F(MediaGatewayTest, ShowsOfAnOutageRequestTheChannelInTheirOrder) {
+  refusal = {.code = ErrorCode::unavailable, .message = "no coordinator"};
+  ASSERT_EQ(publish_clip({.is_real_time = false}, get_rtmp_url()), "");
+  ASSERT_EQ(publish_clip({.duration_s = 2, .is_real_time = false}, get_rtmp_url()), "");
+  const Instant recovery_time = loop.now() + 1s;
+  run_until([&] { return loop.now() >= recovery_time; });
+  EXPECT_EQ(session_ids.size(), 1);
+  refusal.reset();
+  ASSERT_TRUE(run_until([&] { return progress.is_ended && session_ids.size() == 2; }));
+  EXPECT_EQ(units.video.size(), 120);
+}
+
 TEST_F(MediaGatewayTest, RejectedKeyframeIsReplacedAndReported) {
   is_first_frame_late = true;
   const FfmpegProcess encoder(format_clip_arguments(

@@ -29,5 +29,31 @@ TEST(StreamNormalizerTest, PauseOfTheIngestIsNoPauseOfTheEncoder) {
   EXPECT_EQ(pool.reserved_cores, 0);
 }
 
+TEST(StreamNormalizerTest, RestartsAreLimitedPerSourceAndExpire) {
+  EventLoop loop;
+  ProgramLauncher launcher(loop, loop.get_poller(), {});
+  ConverterPool pool{launcher, get_program_directory() / converter_program_name, 64};
+  StreamNormalizer normalizer(pool, {.on_frame = [](const MediaFrame&) {}, .on_ready = [] {}});
+  Duration time{};
+  Instant observed_time;
+  // The loop never runs, so every converter reaches its timeout for an answer.
+  const auto fail_converters = [&] {
+    for (int index = 0; index < 5; ++index, time += 24ms) {
+      normalizer.add_frame({.codec = Codec::hevc, .is_recovery_point = true, .decode_time = time},
+                           Instant(time), observed_time);
+      normalizer.add_frame({.source = Source::audio, .codec = Codec::mpeg_audio, .decode_time = time},
+                           Instant(time), observed_time);
+    }
+    normalizer.handle_tick(Instant(time), observed_time);
+    normalizer.handle_tick(Instant(time), observed_time += 30s);
+    normalizer.emit_frames();
+    return normalizer.take_converter_restart();
+  };
+  for (int count = 0; count < 3; ++count) ASSERT_TRUE(fail_converters());
+  observed_time += 10min;
+  for (int count = 0; count < 3; ++count) ASSERT_TRUE(fail_converters());
+  EXPECT_THROW(fail_converters(), MediaError);
+}
+
 }  // namespace
 }  // namespace tracksplit

@@ -92,7 +92,8 @@ void ChannelWorkload::start_publisher() {
   publisher_ = std::make_unique<Publisher>(
       publisher_host_,
       PublisherOptions{.addresses = cluster_.list_client_addresses(Role::ingest),
-                       .channel = options_.request},
+                       .channel = options_.request,
+                       .is_backup = options_.is_backup},
       Publisher::Handlers{
           .on_accepted =
               [this](ChannelId incarnation, const std::string& address) {

@@ -20,6 +20,8 @@ struct WorkloadOptions {
   bool may_be_ended = false;
   /// A viewer joins the live stream as soon as the channel is admitted.
   bool has_live_viewer = false;
+  /// The publisher connects as the RTMP and SRT gateway does.
+  bool is_backup = false;
 };
 
 /// The publisher and viewers of one channel. Every incarnation gets one viewer per output that reads it from

@@ -36,9 +36,9 @@ struct TemporaryFile {
 /// A running ffmpeg, killed with this object. `arguments` are separated by spaces and never quoted.
 class FfmpegProcess {
  public:
-  explicit FfmpegProcess(const std::string& arguments)
+  explicit FfmpegProcess(const std::string& arguments, const char* preloaded_library = SRT_LINGER_SHIM)
       : child_(boost::process::search_path("ffmpeg"), split_arguments("-nostdin -y -v error " + arguments),
-               boost::process::env["LD_PRELOAD"] = SRT_LINGER_SHIM,
+               boost::process::env["LD_PRELOAD"] = preloaded_library,
                boost::process::std_out > output_.path.c_str(),
                boost::process::std_err > errors_.path.c_str()) {}
 

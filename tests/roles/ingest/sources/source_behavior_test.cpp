@@ -31,7 +31,8 @@ struct Encoder {
                    .is_backup = is_backup},
                   {.on_accepted = [this](ChannelId id, auto) { incarnation = id; },
                    .on_outcome = [this](auto... arguments) { record_outcome(arguments...); },
-                   .on_finished = [this](const std::optional<Error>& error) { result = error; }}),
+                   .on_finished = [this](const std::optional<Error>& error) { result = error; },
+                   .on_delayed = [this] { ++delay_report_count; }}),
         timer(runtime, unit_interval, [this] {
           if (incarnation != ChannelId::none && is_running && !result) publish_next_units();
         }) {}
@@ -61,6 +62,7 @@ struct Encoder {
   PerSource<bool> is_silent;
   PerSource<Duration> next_timestamp_error;
   uint64_t index = 0;
+  size_t delay_report_count = 0;
   uint32_t next_duration_us;
   ChannelId incarnation = ChannelId::none;
   std::map<UnitOutcome, std::set<UnitKey>> keys;
@@ -184,6 +186,24 @@ TEST_F(SourceBehaviorTest, BackupWaitsAndTakesOverWithinOneSecond) {
   EXPECT_EQ(second_backup.incarnation, encoder->incarnation);
   finish_stream(second_backup);
   EXPECT_LT(recording->max_gap, 1s);
+}
+
+TEST_F(SourceBehaviorTest, BackupIsToldWhileThePublisherSendsABacklog) {
+  simulation.run_for(2s);
+  Encoder backup(host, cluster, "news", 39'000, true);
+  simulation.run_for(3s);
+  EXPECT_EQ(backup.delay_report_count, 0);
+
+  for (int count = 0; count < 1000; ++count) encoder->publish_next_units();
+  encoder->is_running = false;
+  // The gateway discards the frames of a backup that gets no report for 1.5 s.
+  for (int second = 0; second < 60 && backup.incarnation == ChannelId::none; ++second) {
+    backup.delay_report_count = 0;
+    simulation.run_for(1s);
+    EXPECT_TRUE(backup.delay_report_count > 0 || backup.incarnation != ChannelId::none) << second;
+  }
+  finish_stream(backup);
+  EXPECT_EQ(encoder->keys[UnitOutcome::acknowledged].size(), 2 * encoder->index);
 }
 
 TEST_F(SourceBehaviorTest, BackupWithInputReplacesAPublisherThatOnlyRepeatsItsPicture) {
