@@ -105,6 +105,9 @@ class Viewer::Impl {
   }
 
   void handle_message(WatchAccepted accepted) {
+    if (connection_.is_accepted() && accepted.cursor.next_bundle >= first_live_salvage_bundle &&
+        next_index_ != options_.cursor->next_bundle)
+      return repeat_request();
     next_index_ = accepted.cursor.next_bundle;
     // The previous connection has kept delivering since this hedge sent its request.
     if (options_.cursor && !connection_.is_accepted() &&

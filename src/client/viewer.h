@@ -18,7 +18,8 @@ struct ViewerOptions {
   bool wait_for_channel = false;
   /// Lets the edge send a lower rendition or audio alone, and skip bundles, while the link is too slow.
   bool is_adaptive = false;
-  /// At a lost quorum, gets the units that were not output yet as fallback, after a skip of the index.
+  /// At a lost quorum, the units that were not output yet arrive as fallback after a skip of the index.
+  /// Otherwise they arrive in an incarnation of their own.
   bool accepts_salvage = true;
 };
 

@@ -4,8 +4,9 @@ A merger cannot tell whether its disk was rolled back. If it restarts while the 
 erased, a majority may have committed entries that no disk holds now, so the log must not continue.
 """
 
-from itertools import permutations
+from itertools import pairwise, permutations
 
+from protocol import FIRST_LIVE_SALVAGE_BUNDLE, WatchAccepted
 from record import Outage, Record
 
 # docs/guarantees.md: failures that are closer together count as simultaneous.
@@ -27,3 +28,13 @@ def is_salvage_justified(record: Record, incarnation: int, time: float) -> bool:
         erased.is_erased and other.name != erased.name
         and max(erased.start, other.start) <= min(erased.end, other.end) + REPAIR_DURATION_S
         for erased, other in permutations(outages, 2))
+
+
+def find_salvaged_incarnations(record: Record) -> dict[int, int]:
+    """Maps the incarnation of each live salvage to the one that its viewers have left."""
+    incarnations: dict[int, int] = {}
+    for client in record.viewers:
+        cursors = [message.cursor for _, message in client.events if isinstance(message, WatchAccepted)]
+        incarnations.update((later.incarnation, earlier.incarnation) for earlier, later in pairwise(cursors)
+                            if earlier.next_bundle < FIRST_LIVE_SALVAGE_BUNDLE <= later.next_bundle)
+    return incarnations

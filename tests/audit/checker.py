@@ -11,13 +11,14 @@ from check_hls import HlsHistory
 from check_media import TRANSLATED_LANGUAGE, check_media_output, list_units
 from check_publishers import (ACKNOWLEDGED, SourceHistory, SourceUnit, UnitKey, Violation, check_last_message,
                               get_unit_key)
-from check_salvage import is_salvage_justified
+from check_salvage import find_salvaged_incarnations, is_salvage_justified
 from check_shortages import ShortageChecker, find_shortage_end_time
 from check_stalls import MAX_RESUME_S, check_stalls, list_capture_times
 from fallback_marks import has_consistent_marks, is_fallback, lacks_analysis
-from protocol import (AUDIO, DECODE_ONLY, FALLBACK_EPOCH, FIRST_SALVAGE_BUNDLE, KEYFRAME, LANGUAGES,
-                      MAX_SKEW_US, SALVAGE_REASON, VIDEO, Bundle, Cursor, EndOfStream, Epoch, OutputUnit,
-                      Progress, SalvageAvailable, Unit, WatchAccepted, WatchRequest, compute_crc32c)
+from protocol import (AUDIO, DECODE_ONLY, FALLBACK_EPOCH, FIRST_LIVE_SALVAGE_BUNDLE, FIRST_SALVAGE_BUNDLE,
+                      KEYFRAME, LANGUAGES, MAX_SKEW_US, SALVAGE_REASON, VIDEO, Bundle, Cursor, EndOfStream,
+                      Epoch, OutputUnit, Progress, SalvageAvailable, Unit, WatchAccepted, WatchRequest,
+                      compute_crc32c)
 from quorum_loss import find_lost_incarnation
 from record import Client, EncoderSession, Interval, Record, TimedFault
 
@@ -43,6 +44,9 @@ class Checker:
         # Likewise for the salvage, and for browser viewers of real channels.
         self.salvages: dict[tuple[str, int, str], dict[int, Bundle]] = {}
         self.fragment_outputs: dict[tuple[str, int, str], dict[int, Bundle]] = {}
+        self.live_salvages: dict[tuple[str, int, str], dict[int, Bundle]] = {}
+        self.fragment_salvages: dict[tuple[str, int, str], dict[int, Bundle]] = {}
+        self.salvaged_incarnations = find_salvaged_incarnations(record)
         self.announced_salvages: set[tuple[str, int, str]] = set()
         self.end_indexes: dict[tuple[str, int, str], int] = {}
         self.results_by_input: dict[Hashable, bytes] = {}
@@ -98,6 +102,7 @@ class Checker:
         has_fragments = client.is_browser and client.channel in self.record.real_channels
         is_salvage = cursor is not None and cursor.next_bundle >= FIRST_SALVAGE_BUNDLE
         outputs = self.salvages if is_salvage else self.fragment_outputs if has_fragments else self.outputs
+        live_salvages = self.fragment_salvages if has_fragments else self.live_salvages
         if client.is_browser:
             yield from check_descriptions(client, request.language)
         for time, message in client.events:
@@ -108,29 +113,33 @@ class Checker:
                 cursor = message.cursor
             if cursor is None or not isinstance(message, (Bundle, EndOfStream, SalvageAvailable)):
                 continue
-            key = (client.channel, cursor.incarnation, request.language)
+            incarnation = self.salvaged_incarnations.get(cursor.incarnation, cursor.incarnation)
+            key = (client.channel, incarnation, request.language)
+            is_live_salvage = cursor.next_bundle >= FIRST_LIVE_SALVAGE_BUNDLE
             if isinstance(message, SalvageAvailable):
                 self.announced_salvages.add(key)
-                if not is_salvage_justified(self.record, cursor.incarnation, time):
+                if not is_salvage_justified(self.record, incarnation, time):
                     yield Violation("unjustified_salvage", f"{cursor} {time=:.3f}")
                 continue
             if isinstance(message, EndOfStream):
                 if is_salvage:
                     continue
                 other_end = self.end_indexes.get(key, cursor.next_bundle)
-                self.end_indexes[key] = min(other_end, cursor.next_bundle)
+                if not is_live_salvage:
+                    self.end_indexes[key] = min(other_end, cursor.next_bundle)
                 # A lost leader may have released bundles that the last copy does not know to be committed.
                 if other_end != cursor.next_bundle and key not in self.announced_salvages:
                     yield Violation("divergent_end", f"{cursor} {other_end=}")
                 # For a real channel, the encoder's frame count shows an early end.
                 if not (request.is_pinned or client.channel in self.record.real_channels
-                        or cursor.incarnation in self.history.ended_incarnations):
+                        or incarnation in self.history.ended_incarnations):
                     yield Violation("early_end", f"{cursor} is in no incarnation that its publisher ended")
                 continue
             self.counts["browser_bundles" if client.is_browser else "native_bundles"] += 1
             if message.bundle_index != cursor.next_bundle:
                 yield Violation("wrong_cursor", f"bundle_index={message.bundle_index} expected={cursor}")
-            if outputs.setdefault(key, {}).setdefault(message.bundle_index, message) != message:
+            known_bundles = (live_salvages if is_live_salvage else outputs).setdefault(key, {})
+            if known_bundles.setdefault(message.bundle_index, message) != message:
                 yield Violation("divergent_bundle", f"{cursor} differs from another viewer's")
             for unit, _, _ in list_shown_units(message):
                 previous_us = last_timestamps_us.get(unit.source)
@@ -207,7 +216,7 @@ class Checker:
             for track, output in list_track_units(bundle, language):
                 found += self.check_unit(track, channel, output, sent_units.get(get_unit_key(output.unit)))
             yield from (Violation(kind, f"bundle {index}: {evidence}") for kind, evidence in found)
-        for bundle in self.salvages.get(key, {}).values():
+        for bundle in [*self.salvages.get(key, {}).values(), *self.live_salvages.get(key, {}).values()]:
             yield from self.check_salvage_bundle(channel, language, bundle, sent_units)
         if key in self.announced_salvages:
             occurrences = self.count_units_with_salvage(key)

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from clients import POPULAR_CHANNEL, Viewer
 from cluster import Cluster
 from media_clients import Encoder, HlsFollower
-from protocol import AUDIO, LANGUAGES, VIDEO, WatchAccepted, WatchRequest
+from protocol import AUDIO, FIRST_SALVAGE_BUNDLE, LANGUAGES, VIDEO, WatchAccepted, WatchRequest
 from record import Interval, QuorumLoss, Record, TimedFault
 from scenario import OUTAGE_DURATION_S, PARTITION_MODES, POOLS, PROGRESS_TIMEOUT_S, Scenario
 
@@ -90,7 +90,8 @@ class MediaScenario(Scenario):
     def list_incarnations(self) -> list[tuple[str, int]]:
         return sorted({*super().list_incarnations(), *(
             (viewer.client.channel, message.cursor.incarnation) for viewer in self.media_viewers
-            for _, message in viewer.client.events if isinstance(message, WatchAccepted))})
+            for _, message in viewer.client.events
+            if isinstance(message, WatchAccepted) and message.cursor.next_bundle < FIRST_SALVAGE_BUNDLE)})
 
     async def run_steps(self, round_count: int) -> None:
         """With `round_count` zero, only a few faults and no time limits: the short run for a busy machine."""

@@ -15,6 +15,7 @@ LANGUAGES = ("es", "fr", "de", "ja")
 FRAME_HEADER = struct.Struct("<IHH")
 HEARTBEAT_FRAME = FRAME_HEADER.pack(0, 1, 2)
 FIRST_SALVAGE_BUNDLE = 1 << 48
+FIRST_LIVE_SALVAGE_BUNDLE = 3 << 47
 SALVAGE_REASON = 4
 
 Epoch = tuple[int, int]
@@ -170,8 +171,7 @@ class VideoFiller(NamedTuple):
 ClientMessage = PublishRequest | WatchRequest | Unit | EndOfStream | bytes
 ServerMessage = (Error | Progress | WatchAccepted | Bundle | EndOfStream | SalvageAvailable | SwitchServer
                  | ServerBusy | ChannelSuspension | ChannelDescription | OutputDelays | TrackHeader
-                 | VideoFiller
-                 | BundlesSkipped)
+                 | VideoFiller | BundlesSkipped)
 
 
 @cache

@@ -40,4 +40,13 @@ const ChannelEntry* find_previous_incarnation(const View& view, ChannelId later)
   return nullptr;
 }
 
+/// Returns the incarnation whose ChannelEntry::salvage_incarnation is `id`, or null.
+template <class View>
+const ChannelEntry* find_salvaged_incarnation(const View& view, ChannelId id) {
+  for (auto item = view.get_channels().lower_bound(id); item != view.get_channels().begin();) {
+    if ((--item)->second.salvage_incarnation == id) return &item->second;
+  }
+  return nullptr;
+}
+
 }  // namespace tracksplit

@@ -176,7 +176,7 @@ struct WatchRequest {
   /// If set, the edge may change the rendition and skip bundles (rendition_messages.h). With a cursor, it is
   /// the rendition of the bundle before that.
   std::optional<RenditionIndex> rendition;
-  /// If the incarnation loses its quorum, the edge may skip to a live salvage before it moves on.
+  /// A live salvage follows BundlesSkipped, instead of a WatchAccepted with an incarnation of its own.
   bool accepts_salvage = false;
 };
 

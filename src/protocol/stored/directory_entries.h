@@ -160,6 +160,9 @@ struct ChannelEntry {
   /// Its pipeline hides less of the picture than security.publish_pipeline, so no later broadcast inherits
   /// it.
   bool is_privacy_exemption = false;
+  /// An id between this one and any successor's, under which viewers get a live salvage unless they accept a
+  /// skip of the index. It has no entry.
+  ChannelId salvage_incarnation = ChannelId::none;
 
   /// Whether a viewer of `earlier`, an incarnation of the same name, can move here without a step back in
   /// time.

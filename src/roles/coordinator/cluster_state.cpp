@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "adapters/stage/media_stage_configs.h"
+#include "adapters/directory/incarnations.h"
 #include "base/core/channel_settings.h"
 #include "base/core/check.h"
 #include "roles/coordinator/metadata/unverified_edits.h"
@@ -177,6 +178,17 @@ void ClusterState::interrupt_channel(ChannelId id, ChannelState state) {
   channel.is_interrupted |= channel.state == ChannelState::live;
   put_channel(std::move(channel));
   set_channel_state(id, state);
+}
+
+void ClusterState::reserve_salvage_incarnation(ChannelId id) {
+  ChannelEntry channel = *view_.find_channel(id);
+  // Viewers reject an incarnation that is lower than their previous one.
+  if (channel.salvage_incarnation != ChannelId::none ||
+      find_next_incarnation(view_, channel.name, id) != nullptr)
+    return;
+  channel.salvage_incarnation = next_channel_id_;
+  reserve_channel_id(channel.salvage_incarnation);
+  put_channel(std::move(channel));
 }
 
 void ClusterState::set_placement(ChannelId id, std::vector<NodeId> replicas, std::vector<NodeId> retiring) {

@@ -147,6 +147,8 @@ class ClusterState {
   void set_channel_state(ChannelId id, ChannelState state);
   /// Like set_channel_state, but a live broadcast may continue in a later incarnation.
   void interrupt_channel(ChannelId id, ChannelState state);
+  /// Sets ChannelEntry::salvage_incarnation, unless `id` already has one or a successor.
+  void reserve_salvage_incarnation(ChannelId id);
   /// Also increases the placement version.
   void set_placement(ChannelId id, std::vector<NodeId> replicas, std::vector<NodeId> retiring);
   void remove_channel(ChannelId id);

@@ -347,14 +347,16 @@ bool ViewerSession::move_to_successor() {
 bool ViewerSession::move_to_salvage() {
   const BundleIndex origin = *next_bundle_;
   const ChannelEntry* channel = context_.directory.find_channel(channel_);
-  if (!request_.accepts_salvage || request_.pin_incarnation || channel == nullptr ||
-      origin >= first_salvage_bundle ||
+  if (request_.pin_incarnation || channel == nullptr || origin >= first_salvage_bundle ||
       (salvage_ != nullptr && context_.runtime.now() < salvage_->retry_time))
     return false;
+  const ChannelId incarnation = request_.accepts_salvage ? channel_ : channel->salvage_incarnation;
+  // The packager's probe must find an incarnation that has a log.
+  if (incarnation == ChannelId::none || (incarnation != channel_ && writer_.is_internal())) return false;
   Feed* feed = context_.feeds.get_replay_feed(*channel, LiveSalvageId{origin}.get_first_bundle());
   if (feed == nullptr) return false;
   salvage_ = std::make_unique<SalvageRequest>(
-      SalvageRequest{origin, find_bundle_timestamp(*feed_->get_cache(), output_index_, origin - 1)});
+      SalvageRequest{incarnation, origin, find_bundle_timestamp(*feed_->get_cache(), output_index_, origin - 1)});
   attach_to_feed(*feed);
   return true;
 }
@@ -377,7 +379,9 @@ bool ViewerSession::await_salvage() {
   salvage_->retry_time = context_.runtime.now() + context_.options.links.silence_timeout;
   // The uncommitted end of a former leader's log can differ from the log that the viewer has read.
   if (timestamp > salvage_->previous_timestamp) {
-    writer_.send_message(BundlesSkipped{salvage_->origin, start});
+    salvage_->incarnation == channel_
+        ? writer_.send_message(BundlesSkipped{salvage_->origin, start})
+        : writer_.start_stream(*feed_, {salvage_->incarnation, start}, request_.language);
     next_bundle_ = start;
   } else if (channel != nullptr) {
     attach_to_feed(context_.feeds.get_live_feed(*channel, true));
@@ -408,7 +412,9 @@ bool ViewerSession::accept_request() {
   if (!next_bundle_) return false;
   is_accepted_ = true;
   attach_to_feed(*feed_);
-  writer_.start_stream(*feed_, *next_bundle_, request_.language);
+  // A viewer that resumes in a salvage may know it by its ChannelEntry::salvage_incarnation.
+  const bool keeps_cursor = request_.cursor && request_.cursor->incarnation != ChannelId::none && !has_changed_incarnation_;
+  writer_.start_stream(*feed_, {keeps_cursor ? request_.cursor->incarnation : channel_, *next_bundle_}, request_.language);
   return true;
 }
 

@@ -34,6 +34,9 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
 
   /// The viewer's position in the output when it requested a live salvage.
   struct SalvageRequest {
+    /// Under which the viewer gets the salvage. Without WatchRequest::accepts_salvage, only a change of the
+    /// incarnation may interrupt its indexes.
+    ChannelId incarnation = ChannelId::none;
     BundleIndex origin = 0;
     /// Of the bundle before `origin`, if that was cached.
     std::optional<SourceTime> previous_timestamp;

@@ -16,8 +16,8 @@ std::optional<BundleIndex> ViewerWriter::choose_first_bundle(const BundleCache& 
   return adaptive_sender_->choose_first_bundle(cache, output_index, *join_point);
 }
 
-void ViewerWriter::start_stream(const Feed& feed, BundleIndex first_bundle, const std::string& language) {
-  send_message(WatchAccepted{.cursor = {feed.get_channel(), first_bundle},
+void ViewerWriter::start_stream(const Feed& feed, Cursor cursor, const std::string& language) {
+  send_message(WatchAccepted{.cursor = cursor,
                              .format = feed.get_format(),
                              .write_interval = context_.options.write_interval});
   if (origin_ == ViewerOrigin::browser) send_channel_description(feed, language);

@@ -21,7 +21,7 @@ class ViewerWriter {
   /// Returns where a viewer without a cursor starts, or nothing if `cache` has no join point.
   std::optional<BundleIndex> choose_first_bundle(const BundleCache& cache, size_t output_index);
   /// Sends WatchAccepted and, to a browser, the ChannelDescription.
-  void start_stream(const Feed& feed, BundleIndex first_bundle, const std::string& language);
+  void start_stream(const Feed& feed, Cursor cursor, const std::string& language);
   /// Sends released bundles and advances `next_bundle` over them. Returns whether it sent any.
   bool send_bundles(Feed& feed, size_t output_index, BundleIndex& next_bundle);
   /// Sends ChannelSuspension if the channel was suspended or has resumed since the previous call.

@@ -25,6 +25,11 @@ std::optional<std::variant<WatchTarget, Error>> resolve_watch_request(ViewerCont
   if (request.cursor && !(is_internal && request.cursor->next_bundle == latest_join_bundle))
     first_bundle = request.cursor->next_bundle;
 
+  const ChannelEntry* salvaged = channel == nullptr && first_bundle >= first_salvage_bundle
+                                     ? find_salvaged_incarnation(directory, requested)
+                                     : nullptr;
+  if (salvaged != nullptr && !salvaged->is_expired) channel = salvaged;
+
   const bool is_removed =
       channel == nullptr && requested != ChannelId::none && directory.is_channel_removed(requested);
   if (requested != ChannelId::none && !first_bundle &&

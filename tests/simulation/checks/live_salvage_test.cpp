@@ -6,11 +6,12 @@ namespace tracksplit {
 namespace {
 
 /// Units take 300 ms to process, so a failure always finds acknowledged ones that are not output yet. The
-/// parameter is the index of the replica that remains; 0 is the leader.
-class LiveSalvageTest : public ScriptedRunTest, public testing::WithParamInterface<int> {
+/// parameters are the index of the replica that remains, where 0 is the leader, and `accepts_salvage`.
+class LiveSalvageTest : public ScriptedRunTest, public testing::WithParamInterface<std::tuple<int, bool>> {
  protected:
   LiveSalvageTest() {
     plan.cluster.node_counts[Role::merger] = 5;
+    plan.workloads.front().accepts_salvage = std::get<bool>(GetParam());
     set_translation({.delay = 300ms});
   }
 
@@ -22,14 +23,15 @@ class LiveSalvageTest : public ScriptedRunTest, public testing::WithParamInterfa
 
   void kill_majority() {
     majority = list_replicas();
-    majority.erase(majority.begin() + GetParam());
+    majority.erase(majority.begin() + std::get<int>(GetParam()));
     for (SimulatedNode* merger : majority) SimulatedCluster::kill_node(*merger);
   }
 
   /// The checker reports each acknowledged unit that the viewer has skipped or got twice.
   void expect_complete_output(Duration max_gap) {
     expect_live_viewer(max_gap);
-    EXPECT_EQ(get_live_viewer().history.incarnation, ChannelId{2});
+    EXPECT_EQ(get_live_viewer().history.incarnation, get_workload().get_current_incarnation());
+    EXPECT_EQ(get_workload().get_incarnation_count(), 2);
     EXPECT_GT(get_live_viewer().salvage_bundle_count, 5);
     for (SimulatedNode* merger : majority) get_cluster().start_node(*merger);
     finish_run();
@@ -37,7 +39,7 @@ class LiveSalvageTest : public ScriptedRunTest, public testing::WithParamInterfa
 
   std::vector<SimulatedNode*> majority;
 };
-INSTANTIATE_TEST_SUITE_P(RemainingReplica, LiveSalvageTest, testing::Values(0, 1));
+INSTANTIATE_TEST_SUITE_P(RemainingReplica, LiveSalvageTest, testing::Combine(testing::Values(0, 1), testing::Bool()));
 
 TEST_P(LiveSalvageTest, ViewerGetsTheUnitsThatWereBeingProcessed) {
   start_run();

@@ -101,7 +101,7 @@ TEST_P(DoubleFailureTest, PartitionedMajorityCommitsForItsEdgeAndReturns) {
   EXPECT_EQ(get_workload().get_incarnation_count(), 2);
   for (const auto& viewer : get_workload().get_viewers()) {
     if (viewer.is_pinned) continue;
-    EXPECT_EQ(viewer.history.incarnation, ChannelId{2});
+    EXPECT_EQ(viewer.history.incarnation, get_workload().get_current_incarnation());
     EXPECT_LT(viewer.longest_gap / 1ms, 2000);
   }
   get_network().heal_partitions();
@@ -238,7 +238,7 @@ TEST_F(QuorumLossTest, OneOfTwoVotersOutlivesTheOtherAndTheLearner) {
   erase_disks({list_replicas().front(), list_replicas().back()});
   run_for(3s);
   finish_run();
-  EXPECT_EQ(count_bundles({ChannelId{2}, first_salvage_bundle}), 0);
+  EXPECT_EQ(count_bundles({ChannelId{3}, first_salvage_bundle}), 0);
 }
 
 TEST_F(QuorumLossTest, SuccessorDoesNotWaitForLanesThatAreSlowToStart) {

@@ -187,13 +187,16 @@ void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> curs
                     .language = get_config().outputs[output_index].language,
                     .cursor = cursor,
                     .pin_incarnation = record.is_pinned,
-                    .wait_for_channel = true},
+                    .wait_for_channel = true,
+                    .accepts_salvage = options_.accepts_salvage},
       Viewer::Handlers{
           .on_accepted =
               [this, &record, number](const WatchAccepted& accepted, const std::string& address) {
                 spdlog::debug("viewer {} accepted: channel={} next_bundle={} address={}", number,
                               to_integer(accepted.cursor.incarnation), accepted.cursor.next_bundle, address);
-                enter_incarnation(record, accepted.cursor.incarnation);
+                // A live salvage is checked as a part of the incarnation that acknowledged its units.
+                if (accepted.cursor.next_bundle < first_live_salvage_bundle)
+                  enter_incarnation(record, accepted.cursor.incarnation);
               },
           .on_bundle = [this, &record](const Bundle& bundle) { handle_bundle(record, bundle); },
           .on_interrupted =

@@ -22,6 +22,8 @@ struct WorkloadOptions {
   bool has_live_viewer = false;
   /// The publisher connects as the RTMP and SRT gateway does.
   bool is_backup = false;
+  /// See ViewerOptions.
+  bool accepts_salvage = true;
 };
 
 /// The publisher and viewers of one channel. Every incarnation gets one viewer per output that reads it from

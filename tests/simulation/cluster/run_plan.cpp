@@ -320,11 +320,20 @@ RunPlan create_playout_delay_plan(uint64_t seed) {
   return plan;
 }
 
+RunPlan create_plain_viewer_plan(uint64_t seed) {
+  using enum FaultProfile;
+  Random random(seed);
+  RunPlan plan = create_run_plan(seed, draw_one_of(random, {mergers, mixed, disk_losses, double_failures}));
+  for (WorkloadOptions& workload : plan.workloads) workload.accepts_salvage = false;
+  return plan;
+}
+
 }  // namespace
 
 RunPlan create_run_plan(uint64_t seed, std::optional<FaultProfile> profile) {
   if (profile == FaultProfile::sentences) return create_sentence_plan(seed);
   if (profile == FaultProfile::playout_delays) return create_playout_delay_plan(seed);
+  if (profile == FaultProfile::plain_viewers) return create_plain_viewer_plan(seed);
   Random random(~seed);
   using enum FaultProfile;
   RunPlan plan{.seed = seed,

@@ -11,8 +11,9 @@ add_test(NAME simulation.double_failure_seeds COMMAND simulate --profile double_
 add_test(NAME simulation.shortage_fault_seeds COMMAND simulate --profile shortages_and_faults --seed-count 12)
 add_test(NAME simulation.sentence_seeds COMMAND simulate --profile sentences --seed-count 16)
 add_test(NAME simulation.playout_delay_seeds COMMAND simulate --profile playout_delays --seed-count 12)
+add_test(NAME simulation.plain_viewer_seeds COMMAND simulate --profile plain_viewers --seed-count 24)
 # COST starts them first: under the sanitizers they are the longest tests.
 set_tests_properties(simulation.seeds simulation.extended_seeds simulation.churn_seeds
                      simulation.double_failure_seeds simulation.shortage_fault_seeds simulation.sentence_seeds
-                     simulation.playout_delay_seeds
+                     simulation.playout_delay_seeds simulation.plain_viewer_seeds
                      PROPERTIES TIMEOUT 1800 PROCESSORS 2 COST 100)

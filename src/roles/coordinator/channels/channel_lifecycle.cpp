@@ -357,6 +357,7 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
                                    follows_interruption ? predecessor : nullptr);
   if (const Error* refusal = std::get_if<Error>(&placement)) return *refusal;
   const ChannelEntry* latest = state_.get_view().find_channel_by_name(start.config.request.name);
+  if (predecessor != nullptr) state_.reserve_salvage_incarnation(predecessor->id);
   const ChannelId id = state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
   ChannelEntry channel = *state_.get_view().find_channel(id);
   if (follows_interruption) channel.priority = predecessor->priority;

@@ -133,6 +133,7 @@ void LastCopySelector::check_channel(const ChannelEntry& channel) {
   }
   state_.put_channel(std::move(updated));
   if (!loses_majority) return;
+  state_.reserve_salvage_incarnation(channel.id);
   state_.record_event(
       fmt::format("channel {:?} incarnation={} has lost a majority of its mergers; {:?} serves its last copy",
                   channel.name, to_integer(channel.id), state_.get_view().find_node(last_copy)->name));
