@@ -24,6 +24,13 @@ MAX_TIME_ERROR_US = 2_000
 MAX_ABSENT_DURATION_US = 1_000_000
 # MP4 cannot hide decode-only frames, so they are played within this time of the frame that needs them.
 MAX_REFERENCE_SPAN_US = 8_000
+# After a lost quorum, edges may differ, and name their remaining files by content.
+FIRST_CONTENT_ID = 1 << 62
+
+
+def remove_diverged_files(playlist: str) -> str:
+    return "\n".join(line for line in playlist.splitlines() if all(
+        int(number) < FIRST_CONTENT_ID for number in re.findall(r"(?:part|segment)-(\d+)", line)))
 
 
 def is_reference_picture(bundles: list[Bundle], time_us: int, picture_index: int) -> bool:
@@ -88,12 +95,13 @@ class HlsHistory:
                 duration_s = float(match[2])
                 if duration_s > (MAX_SEGMENT_DURATION_S if match[1] == "INF:" else MAX_PART_DURATION_S):
                     yield Violation("hls_wrong_duration", f"{rendition} {date} {line}")
-            elif match := re.match(r"segment-(\d+)", line):
+            elif (match := re.match(r"segment-(\d+)", line)) and int(match[1]) < FIRST_CONTENT_ID:
                 segment, previous_number = Segment(header_name, date, duration_s), int(match[1])
                 if (known := self.segments[rendition].setdefault(int(match[1]), segment)) != segment:
                     yield Violation("hls_changed_segment", f"{rendition}{line} {segment} {known=}")
+        shared_playlist = remove_diverged_files(playlist)
         parts = re.findall(r'#EXT-X-PART:DURATION=([\d.]+).*URI="([^?"]*)',
-                           playlist.rpartition("\nsegment-")[2])
+                           shared_playlist.rpartition("\nsegment-")[2])
         open_segment = OpenSegment(previous_number, sum(float(duration) for duration, _ in parts),
                                    [name for _, name in parts], header_name)
         self.open_segments[rendition] = max(self.open_segments.get(rendition, open_segment), open_segment)

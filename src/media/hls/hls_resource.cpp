@@ -106,13 +106,13 @@ std::optional<HttpResponse> get_media_file(const NamedRendition& named, const Hl
     if (resource.type == Type::header && segment->header_id == number) {
       return make_media_response(named, resource, {segment->parts.front().content.header});
     }
-    if (resource.type == Type::segment && segment->number == number && segment->is_complete) {
+    if (resource.type == Type::segment && segment->id == number && segment->is_complete) {
       std::vector<Bytes> body;
       for (const Rendition::Part& part : segment->parts) body.push_back(part.content.data);
       return make_media_response(named, resource, std::move(body));
     }
     if (resource.type != Type::part) continue;
-    const auto part = std::ranges::find(segment->parts, number, &Rendition::Part::get_id);
+    const auto part = std::ranges::find(segment->parts, number, &Rendition::Part::id);
     if (part != segment->parts.end()) return make_media_response(named, resource, {part->content.data});
   }
   // The file may be hinted, or listed by an edge that is ahead of this one.

@@ -114,7 +114,7 @@ void HlsStream::handle_probe_message(const WatchAccepted& accepted) {
   }
   probed_incarnation_ = accepted.cursor.incarnation;
   if (requested_incarnation_ != ChannelId::none && probed_incarnation_ != requested_incarnation_)
-    handle_error({ErrorCode::unknown_channel, "no running merger serves this incarnation"});
+    handle_error({ErrorCode::unavailable, "this edge reaches no merger that serves this incarnation"});
 }
 
 void HlsStream::handle_probe_message(const FeedDescription& description) {
@@ -172,7 +172,7 @@ void HlsStream::start_outputs() {
       add_rendition(Kind::captions, "captions-" + language, language);
     add_rendition(Kind::audio, "audio-" + language, language);
     connections_.push_back(open_connection(
-        {.channel = channel_name_, .language = language, .cursor = Cursor{incarnation_, first_index_}},
+        {.channel = channel_name_, .language = language, .cursor = Cursor{incarnation_, first_index_}, .accepts_salvage = true},
         [this, index](const Frame& frame) { align_output_frame(index, frame); }));
   }
 }
@@ -189,6 +189,8 @@ void HlsStream::align_output_frame(size_t output_index, const Frame& frame) {
 void HlsStream::handle_output_frame(size_t output_index, const Frame& frame) {
   if (frame.type == Bundle::type) {
     add_bundle(output_index, decode<Bundle>(frame.body));
+  } else if (frame.type == BundlesSkipped::type) {
+    enter_salvage(output_index, decode<BundlesSkipped>(frame.body));
   } else if (frame.type == SalvageAvailable::type) {
     is_truncated_ = true;
   } else if (frame.type == WatchEnded::type ||
@@ -196,6 +198,18 @@ void HlsStream::handle_output_frame(size_t output_index, const Frame& frame) {
               decode<WatchAccepted>(frame.body).cursor.incarnation != incarnation_)) {
     finish_output(output_index);
   }
+}
+
+void HlsStream::enter_salvage(size_t output_index, const BundlesSkipped& skip) {
+  is_truncated_ = true;
+  for (const size_t index : output_renditions_[output_index]) renditions_[index].rendition.enter_salvage(skip);
+  // A delayed output stops seconds before the processed video does.
+  const std::vector<Duration>& delays = description_.output_delays;
+  if (delays.empty() || delays[output_index] == std::ranges::min(delays)) {
+    for (const size_t index : video_renditions_) renditions_[index].rendition.enter_salvage(skip);
+  }
+  for (const NamedRendition& named : renditions_) named.cached_playlist = {};
+  on_change_(nullptr);
 }
 
 void HlsStream::add_bundle(size_t output_index, const Bundle& bundle) {
@@ -259,6 +273,7 @@ void HlsStream::finish_output(size_t output_index) {
   connections_[output_index].reset();
   const auto finish_rendition = [this](size_t index) {
     Rendition& rendition = renditions_[index].rendition;
+    if (time_since_stop_) return rendition.abort();
     is_truncated_ ? rendition.truncate() : rendition.finish();
   };
   std::ranges::for_each(output_renditions_[output_index], finish_rendition);
@@ -279,7 +294,6 @@ void HlsStream::handle_error(const Error& error) {
   }
   if (error.code == ErrorCode::channel_ended && !renditions_.empty()) {
     time_since_stop_ = 0us;
-    is_truncated_ = true;
     for (size_t index = 0; index < connections_.size(); ++index) finish_output(index);
     return;
   }

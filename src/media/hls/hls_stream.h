@@ -66,6 +66,7 @@ class HlsStream {
   void start_outputs();
   void align_output_frame(size_t output_index, const Frame& frame);
   void handle_output_frame(size_t output_index, const Frame& frame);
+  void enter_salvage(size_t output_index, const BundlesSkipped& skip);
   void add_bundle(size_t output_index, const Bundle& bundle);
   /// Returns the bundle in each rendition that has been seen, best first, and starts the new ones.
   std::vector<Bundle> split_video(const Bundle& bundle);

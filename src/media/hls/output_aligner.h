@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "protocol/client/client_messages.h"
+#include "protocol/client/rendition_messages.h"
 
 namespace tracksplit {
 
@@ -20,8 +20,12 @@ class OutputAligner {
 
   void add_frame(size_t output_index, const Frame& frame) {
     Output& output = outputs_[output_index];
+    if (frame.type == BundlesSkipped::type) {
+      const auto skip = decode<BundlesSkipped>(frame.body);
+      output.skipped_count += skip.end_bundle - skip.first_bundle;
+    }
     const BundleIndex end =
-        frame.type == Bundle::type ? decode<BundleIndex>(frame.body.slice(0, sizeof(BundleIndex))) + 1 : 0;
+        frame.type == Bundle::type ? decode<BundleIndex>(frame.body.slice(0, sizeof(BundleIndex))) + 1 - output.skipped_count : 0;
     output.frames.emplace_back(end, frame);
     if (output.is_early) return;
     // A second WatchAccepted starts the next incarnation.
@@ -50,6 +54,8 @@ class OutputAligner {
   struct Output {
     bool is_early = false;
     bool is_accepted = false;
+    /// Each output has a live salvage with other indexes, which are aligned as if they were consecutive.
+    BundleIndex skipped_count = 0;
     /// Each with the index after its bundle, or zero for another message.
     std::deque<std::pair<BundleIndex, Frame>> frames;
   };

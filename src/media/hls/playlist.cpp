@@ -63,7 +63,7 @@ void write_marks(std::string& text, const NamedRendition& named, const Rendition
     fmt::format_to(std::back_inserter(text),
                    "#EXT-X-DATERANGE:ID=\"{}-{}{}\",CLASS=\"tracksplit.{}\",START-DATE=\"{}\","
                    "DURATION={:.3f},X-CONTENT=\"{}\",X-RENDITION=\"{}\"\n",
-                   encode_url_component(named.name), part.get_id(), id_suffix, class_name,
+                   encode_url_component(named.name), part.id, id_suffix, class_name,
                    format_date(part.span.start), to_seconds(part.span.end - part.span.start), content,
                    encode_url_component(named.name));
   };
@@ -85,13 +85,13 @@ void write_segment(std::string& text, const Segment& segment, std::string_view s
   if (lists_parts) {
     for (const Rendition::Part& part : segment.parts) {
       const double duration = to_seconds(part.span.end - part.span.start);
-      fmt::format_to(output, "#EXT-X-PART:DURATION={:.5f},URI=\"part-{}.{}\"{}\n", duration, part.get_id(),
+      fmt::format_to(output, "#EXT-X-PART:DURATION={:.5f},URI=\"part-{}.{}\"{}\n", duration, part.id,
                      suffix, part.content.is_independent ? ",INDEPENDENT=YES" : "");
     }
   }
   if (!segment.is_complete) return;
   fmt::format_to(output, "#EXTINF:{:.5f},\nsegment-{}.{}\n", to_seconds(segment.get_duration()),
-                 segment.number, suffix);
+                 segment.id, suffix);
 }
 
 /// Returns the attributes of EXT-X-MEDIA between the group and the URI.
@@ -198,8 +198,10 @@ std::string write_media_playlist(const NamedRendition& named, const std::vector<
   text += write_date_ranges(renditions);
   if (rendition.is_finished()) return text + "#EXT-X-ENDLIST\n";
 
+  if (!rendition.has_diverged()) {
   fmt::format_to(output, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"part-{}.{}\"\n", rendition.get_next_part_id(),
                  suffix);
+  }
   for (const NamedRendition& other : renditions) {
     if (&other == &named || other.rendition.get_segments().empty()) continue;
     const Segment& last = other.rendition.get_segments().back();

@@ -33,6 +33,11 @@ Duration get_window_start(uint64_t number) {
 }
 Duration get_latest_segment_start(uint64_t number) { return get_window_start(number + 1) - window_margin; }
 
+/// Exceeds every media time and segment number. `position` distinguishes equal files of one playlist.
+uint64_t make_content_id(uint64_t position, uint32_t checksum) {
+  return uint64_t{1} << 62U | (position % (uint64_t{1} << 30U)) << 32U | checksum;
+}
+
 }  // namespace
 
 Rendition::Rendition(std::unique_ptr<Packager> packager, BundleIndex first_index)
@@ -92,11 +97,30 @@ void Rendition::finish() {
 }
 
 void Rendition::truncate() {
+  if (is_finished_) return;
+  start_divergence();
+  finish();
+}
+
+void Rendition::abort() {
+  if (!is_finished_) start_divergence();
+  is_finished_ = true;
+}
+
+void Rendition::enter_salvage(const BundlesSkipped& skip) {
+  if (skip.first_bundle != next_index_ || is_finished_) return;
+  start_divergence();
+  next_index_ = skip.end_bundle;
+}
+
+void Rendition::start_divergence() {
+  if (has_diverged_) return;
   end_preview();
   const bool has_open_part = pending_part_.span.start != pending_part_.span.end;
   complete_part();
-  if (has_open_part && !segments_.empty()) segments_.back().parts.back().is_truncated = true;
-  is_finished_ = true;
+  // Another edge may have a longer part with this start.
+  if (has_open_part && !segments_.empty()) segments_.back().parts.back().id = pending_part_.span.start.count() - 1;
+  has_diverged_ = true;
 }
 
 void Rendition::start_timeline(Duration time, Duration warmup_duration) {
@@ -144,6 +168,7 @@ void Rendition::complete_part() {
   if (span.start == span.end) return;
   const PartInput input = std::exchange(pending_part_, {.span = {span.end, span.end}});
   Part part{span, packager_->package_part(input)};
+  part.id = has_diverged_ ? make_content_id(span.start / 1ms, compute_checksum(part.content.data)) : span.start.count();
   if (input.starts_segment) {
     if (segments_.empty() && (span.start < warmup_end_ || !part.content.is_reproducible)) return;
     if (segments_.size() == retained_segment_count) segments_.pop_front();
@@ -158,7 +183,14 @@ void Rendition::complete_part() {
 void Rendition::complete_segment() {
   complete_part();
   if (segments_.empty()) return;
-  segments_.back().is_complete = true;
+  Segment& segment = segments_.back();
+  if (std::exchange(segment.is_complete, true)) return;
+  segment.id = segment.number;
+  if (has_diverged_) {
+    std::vector<uint32_t> checksums;
+    for (const Part& part : segment.parts) checksums.push_back(compute_checksum(part.content.data));
+    segment.id = make_content_id(segment.number, compute_checksum(encode_to_bytes(checksums)));
+  }
   has_changed_ = true;
 }
 

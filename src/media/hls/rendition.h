@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "media/hls/packager.h"
+#include "protocol/client/rendition_messages.h"
 
 namespace tracksplit {
 
@@ -23,14 +24,13 @@ class Rendition {
   struct Part {
     MediaSpan span;
     PackagedPart content;
-    bool is_truncated = false;
-
-    /// The start in microseconds, which is known before the part's first bundle; the last microsecond if it
-    /// is truncated.
-    uint64_t get_id() const { return is_truncated ? span.end.count() - 1 : span.start.count(); }
+    /// In its URL. Normally the start in microseconds, which is known before the part's first bundle.
+    uint64_t id = 0;
   };
   struct Segment {
     uint64_t number = 0;
+    /// In its URL, once it is complete. Normally `number`.
+    uint64_t id = 0;
     /// Never empty.
     std::vector<Part> parts;
     /// The checksum of the first part's header.
@@ -47,9 +47,12 @@ class Rendition {
   /// std::runtime_error for media that cannot be packaged.
   bool add_bundle(const Bundle& bundle);
   void finish();
-  /// Ends an output that other edges may have received further. The open part gets an id of its own and the
-  /// segment stays incomplete, so that no name has two contents.
+  /// Ends an output that other edges may have received further.
   void truncate();
+  /// Like truncate, but lists no further segment.
+  void abort();
+  /// Continues with a live salvage, unless it starts at another bundle than the next.
+  void enter_salvage(const BundlesSkipped& skip);
   /// Allows gaps of a further `duration` to be filled; beyond that, a gap restarts the timeline. The owner
   /// passes the real time that has elapsed, so that a source may pause for as long as it likes.
   void extend_gap_budget(Duration duration);
@@ -58,6 +61,8 @@ class Rendition {
   BundleIndex get_next_index() const { return next_index_; }
   uint64_t get_next_part_id() const { return pending_part_.span.start.count(); }
   bool is_finished() const { return is_finished_; }
+  /// Other edges may continue differently, so the ids of further files depend on their content.
+  bool has_diverged() const { return has_diverged_; }
 
  private:
   /// A copy of a Rendition continues independently, and shares only the bytes of the existing parts.
@@ -68,6 +73,7 @@ class Rendition {
   };
 
   void end_preview();
+  void start_divergence();
   void append_bundle(const Bundle& bundle);
   void start_timeline(Duration time, Duration warmup_duration);
   /// Completes what cannot hold a bundle with `span`.
@@ -94,6 +100,7 @@ class Rendition {
   std::deque<Segment> segments_;
   bool has_changed_ = false;
   bool is_finished_ = false;
+  bool has_diverged_ = false;
 };
 
 }  // namespace tracksplit

@@ -21,6 +21,7 @@ class HlsStreamTest : public testing::Test {
   struct Viewer {
     std::unique_ptr<Connection> connection;
     std::optional<BundleIndex> next_index;
+    bool accepts_salvage = false;
   };
 
   /// `rendition_count` is zero for bundles that have only audio.
@@ -61,11 +62,29 @@ class HlsStreamTest : public testing::Test {
       viewer.connection->send(WatchAccepted{cursor, MediaFormat::h264_aac});
       viewer.connection->send(FeedDescription{42, {"original"}, "en", false, bundles.size()});
       viewer.next_index = cursor.next_bundle;
+      viewer.accepts_salvage = decode<WatchRequest>(frame.body).accepts_salvage;
       release_bundles();
     };
     viewer.connection->set_handlers({.on_frame = handle_request, .on_close = [&viewer](const std::string&) {
                                        viewer.next_index.reset();
                                      }});
+  }
+
+  /// Ends the output of `viewer` as at a lost quorum, with the remaining bundles as a live salvage.
+  void send_salvage(Viewer& viewer, BundleIndex origin) {
+    while (*viewer.next_index < origin) viewer.connection->send(bundles[(*viewer.next_index)++]);
+    viewer.next_index.reset();
+    if (viewer.accepts_salvage) {
+      BundleIndex index = first_live_salvage_bundle + 1000 * origin;
+      viewer.connection->send(BundlesSkipped{origin, index});
+      for (Bundle bundle : std::span(bundles).subspan(origin)) {
+        bundle.index = index++;
+        bundle.video.frames[0].unit.flags |= unit_flags::fallback;
+        viewer.connection->send(bundle);
+      }
+    }
+    viewer.connection->send(SalvageAvailable{});
+    viewer.connection->send(WatchAccepted{{ChannelId{9}, 0}, MediaFormat::h264_aac});
   }
 
   HlsStream& start_stream() {
@@ -198,6 +217,36 @@ TEST_F(HlsStreamTest, StopEndsPublicPlaylistsAndRemovesTheirMediaAtOnce) {
   EXPECT_EQ(last_playlist.rfind("#EXTINF"), playlist.rfind("#EXTINF"));
   ASSERT_FALSE(paths.empty());
   for (const std::string& path : paths) EXPECT_EQ(read_file(stream, path).first, 410) << path;
+}
+
+TEST_F(HlsStreamTest, CompleteSegmentsHoldTheSalvageAndNoNameHasTwoContents) {
+  const std::array edges{&start_warm_edge(1), &start_warm_edge(1)};
+  std::vector<Viewer*> outputs;
+  for (Viewer& viewer : viewers) {
+    if (std::exchange(viewer.next_index, std::nullopt)) outputs.push_back(&viewer);
+  }
+  ASSERT_EQ(outputs.size(), 2);
+  const BundleIndex released_end = bundles.size();
+  append_bundles(3s, 1);
+  for (const size_t index : {0, 1}) {
+    outputs[index]->next_index = released_end;
+    send_salvage(*outputs[index], released_end + 3 + 20 * index);
+  }
+  simulation.run_for(1s);
+
+  std::map<std::string, std::string> files;
+  for (const HlsStream* edge : edges) {
+    const Rendition::Segment& last = edge->get_renditions().front().rendition.get_segments().back();
+    EXPECT_TRUE(last.is_complete);
+    EXPECT_EQ(last.parts.back().span.end, to_media_time(SourceTime(next_time)));
+    EXPECT_THAT(read_file(*edge, "video/playlist.m3u8").second,
+                testing::AllOf(HasSubstr("tracksplit.fallback"), testing::EndsWith("#EXT-X-ENDLIST\n")));
+    for (const std::string& path : list_files(*edge, "video")) {
+      const auto [status, body] = read_file(*edge, path);
+      EXPECT_EQ(status, 200) << path;
+      EXPECT_TRUE(files.try_emplace(path, body).first->second == body) << path;
+    }
+  }
 }
 
 }  // namespace

@@ -141,7 +141,7 @@ TEST_F(RenditionTest, SegmentsDoNotDependOnWhereAnEdgeStarted) {
           ASSERT_EQ(segment.header_id, expected_segment.header_id);
           ASSERT_TRUE(std::ranges::equal(segment.parts, expected_segment.parts,
                                          [](const auto& left, const auto& right) {
-                                           return left.get_id() == right.get_id() &&
+                                           return left.id == right.id &&
                                                   left.content.data == right.content.data;
                                          }))
               << keyframe_interval << " " << first_index << " " << segment.number;
