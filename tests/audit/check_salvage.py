@@ -6,8 +6,8 @@ erased, a majority may have committed entries that no disk holds now, so the log
 
 from itertools import pairwise, permutations
 
-from protocol import FIRST_LIVE_SALVAGE_BUNDLE, WatchAccepted
-from record import Outage, Record
+from protocol import FIRST_LIVE_SALVAGE_BUNDLE, Error, WatchAccepted
+from record import Event, Outage, Record
 
 # docs/guarantees.md: failures that are closer together count as simultaneous.
 REPAIR_DURATION_S = 3
@@ -38,3 +38,9 @@ def find_salvaged_incarnations(record: Record) -> dict[int, int]:
         incarnations.update((later.incarnation, earlier.incarnation) for earlier, later in pairwise(cursors)
                             if earlier.next_bundle < FIRST_LIVE_SALVAGE_BUNDLE <= later.next_bundle)
     return incarnations
+
+
+def is_loss_reported(record: Record, event: Event) -> bool:
+    """Whether an error takes the place of an output's end, after both disks of some units were destroyed."""
+    return (isinstance(event.message, Error) and event.message.message.startswith("the rest of incarnation=")
+            and any(interval.end < event.time for interval in record.data_loss_intervals))

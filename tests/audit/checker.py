@@ -11,7 +11,7 @@ from check_hls import HlsHistory
 from check_media import TRANSLATED_LANGUAGE, check_media_output, list_units
 from check_publishers import (ACKNOWLEDGED, SourceHistory, SourceUnit, UnitKey, Violation, check_last_message,
                               get_unit_key)
-from check_salvage import find_salvaged_incarnations, is_salvage_justified
+from check_salvage import find_salvaged_incarnations, is_loss_reported, is_salvage_justified
 from check_shortages import ShortageChecker, find_shortage_end_time
 from check_stalls import MAX_RESUME_S, check_stalls, list_capture_times
 from fallback_marks import has_consistent_marks, is_fallback, lacks_analysis
@@ -20,7 +20,7 @@ from protocol import (AUDIO, DECODE_ONLY, FALLBACK_EPOCH, FIRST_LIVE_SALVAGE_BUN
                       Epoch, OutputUnit, Progress, SalvageAvailable, Unit, WatchAccepted, WatchRequest,
                       compute_crc32c)
 from quorum_loss import find_lost_incarnation
-from record import Client, EncoderSession, Interval, Record, TimedFault
+from record import Client, EncoderSession, Event, Interval, Record, TimedFault
 
 
 def list_shown_units(bundle: Bundle) -> tuple[OutputUnit, ...]:
@@ -61,7 +61,8 @@ class Checker:
             violations.extend(Violation(kind, f"{context}: {evidence}") for kind, evidence in found)
 
         for client in self.record.publishers + self.record.viewers:
-            if find_shortage_end_time(client) is None:
+            if find_shortage_end_time(client) is None and not any(
+                    is_loss_reported(self.record, event) for event in client.events[-1:]):
                 add_violations(client.name, check_last_message(client))
         for client in self.record.publishers:
             add_violations(client.name, self.history.add_publisher(client))
@@ -106,6 +107,8 @@ class Checker:
         if client.is_browser:
             yield from check_descriptions(client, request.language)
         for time, message in client.events:
+            if is_loss_reported(self.record, Event(time, message)):
+                message = EndOfStream()
             if isinstance(message, WatchAccepted):
                 if cursor and message.cursor != cursor and (
                         request.is_pinned or message.cursor.incarnation <= cursor.incarnation):

@@ -126,7 +126,8 @@ struct MovePublisher {
   std::string address;
 };
 
-/// From a replica of `channel`, once a later incarnation continues its timeline.
+/// From a replica of `channel`, once a later incarnation continues its timeline. From an ingest, it sets
+/// ChannelEntry::acknowledged_end.
 struct ReportTimelineEnd {
   static constexpr MessageType type = 240;
   ChannelId channel = ChannelId::none;

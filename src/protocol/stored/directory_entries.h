@@ -163,6 +163,8 @@ struct ChannelEntry {
   /// An id between this one and any successor's, under which viewers get a live salvage unless they accept a
   /// skip of the index. It has no entry.
   ChannelId salvage_incarnation = ChannelId::none;
+  /// What the ingests had acknowledged when they left this incarnation. A last copy without it is partial.
+  TimelineEnd acknowledged_end;
 
   /// Whether a viewer of `earlier`, an incarnation of the same name, can move here without a step back in
   /// time.

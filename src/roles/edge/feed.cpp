@@ -56,7 +56,10 @@ void Feed::handle_message(const SubscribeAccepted& accepted) {
     throw ProtocolError(
         fmt::format("accepted first_bundle={} instead of {}", accepted.first_bundle, expected_index));
   }
-  if (cache_) return handle_message(OutputSuspension{});
+  if (cache_) {
+    timestamp_guard_ = TimestampGuard(*cache_, languages_.size());
+    return handle_message(OutputSuspension{});
+  }
   cache_.emplace(accepted.first_bundle, output_count, accepted.format);
   cache_->set_output_delays(accepted.output_delays, accepted.backlog_end);
   for (size_t index = 0; index < accepted.output_delays.size(); ++index) {
@@ -71,6 +74,7 @@ void Feed::handle_message(const SubscribeAccepted& accepted) {
 void Feed::handle_message(const EncodedVideoPart& part) {
   if (!cache_) throw ProtocolError("a video part precedes SubscribeAccepted");
   if (range_ && part.index >= range_->end) return;
+  if (part.index == cache_->get_video_end() && !timestamp_guard_.check_part(part)) return handle_divergence(part.index);
   if (!cache_->add_video(part, runtime_.now())) return handle_duplicate(part);
   if (!range_) detect_delayed_part(part.index);
   const std::optional<Instant> previous_time = std::exchange(last_bundle_time_, runtime_.now());
@@ -115,7 +119,16 @@ void Feed::precede_feed(const Feed& successor) {
 void Feed::handle_message(const EncodedAudioPart& part) {
   if (!cache_) throw ProtocolError("an audio part precedes SubscribeAccepted");
   if (range_ && part.index >= range_->end) return;
+  const bool is_next = part.output_index < languages_.size() && part.index == cache_->get_received_end(part.output_index);
+  if (is_next && !timestamp_guard_.check_part(part)) return handle_divergence(part.index);
   if (cache_->add_audio(part)) handle_progress();
+}
+
+void Feed::handle_divergence(BundleIndex index) {
+  has_diverged_ = true;
+  fail_readers({.code = ErrorCode::cursor_expired,
+                .message = fmt::format("the log of incarnation={} was rolled back: bundle={} repeats earlier units",
+                                       to_integer(channel_), index)});
 }
 
 void Feed::handle_message(const OutputSuspension& suspension) {

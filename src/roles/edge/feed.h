@@ -5,6 +5,7 @@
 
 #include "adapters/status/duration_histogram.h"
 #include "roles/edge/fragment_cache.h"
+#include "roles/edge/timestamp_guard.h"
 #include "roles/edge/viewer_protocol.h"
 
 namespace tracksplit {
@@ -110,6 +111,8 @@ class Feed {
   /// More bundles are expected, so the feed needs a subscription.
   bool is_incomplete() const;
   const std::optional<Error>& get_error() const { return error_; }
+  /// The error is that the log no longer continues the cached bundles, which holds at every edge.
+  bool has_diverged() const { return has_diverged_; }
   const FeedStatus& get_status() const { return status_; }
   /// Observed time since the last new part, or since construction.
   Duration get_idle_time() const { return runtime_.get_observed_time() - last_progress_time_; }
@@ -128,6 +131,7 @@ class Feed {
   FragmentCache& get_fragments(RenditionIndex rendition);
   void notify_all_readers();
   void handle_progress();
+  void handle_divergence(BundleIndex index);
   void handle_duplicate(const EncodedVideoPart& part);
   void detect_delayed_part(BundleIndex index);
   void release_bundles();
@@ -161,6 +165,8 @@ class Feed {
   std::multimap<Instant, std::pair<size_t, std::string>> suspension_changes_;
   std::unique_ptr<Timer> suspension_timer_;
   std::optional<Error> error_;
+  TimestampGuard timestamp_guard_;
+  bool has_diverged_ = false;
   FeedStatus status_;
   Instant last_progress_time_;
   std::unique_ptr<Timer> release_timer_;

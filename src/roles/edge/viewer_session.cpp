@@ -304,6 +304,10 @@ bool ViewerSession::update_feed() {
 }
 
 bool ViewerSession::handle_feed_error() {
+  if (feed_->has_diverged() && is_accepted_) {
+    close(*feed_->get_error());
+    return false;
+  }
   if (has_changed_incarnation_ && !is_accepted_ && next_bundle_ &&
       context_.directory.find_channel(channel_) != nullptr) {
     // The successor's first bundles have expired.

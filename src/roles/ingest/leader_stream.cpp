@@ -176,10 +176,14 @@ void LeaderStream::apply_progress(const PublishProgress& progress) {
   session_.resumed_incarnation = key_.channel;
   if (progress.next_sequence.video > session_.first_sequence.video) references_.clear();
   const size_t previous_count = window_.size();
+  for (const auto& range : progress.rejected)
+    rejected_end_[range.source] = std::max(rejected_end_[range.source], range.end_sequence);
   for (const Source source : all_sources) {
     while (const auto unit = window_.pop_below(source, progress.next_sequence[source])) {
       unit_times_[source].pop_front();
       served_times_[source] += unit->get_duration();
+      if (unit->sequence >= rejected_end_[source])
+        acknowledged_timestamps_[source] = unit->timestamp + progress.timestamp_offset;
     }
     settled_end_[source] = std::max(settled_end_[source], progress.next_sequence[source]);
     sent_end_[source] = std::max(sent_end_[source], settled_end_[source]);

@@ -74,6 +74,8 @@ class LeaderStream {
   void discard_deferred_units() { deferred_units_.clear(); }
   void apply_progress(const PublishProgress& progress);
 
+  /// Of the last acknowledged units, with the session's offset.
+  const PerSource<std::optional<SourceTime>>& get_acknowledged_timestamps() const { return acknowledged_timestamps_; }
   const StreamKey& get_key() const { return key_; }
   /// The sequence numbers after the last unit that any leader has been sent.
   const PerSource<uint64_t>& get_forwarded_end() const { return forwarded_end_; }
@@ -125,6 +127,8 @@ class LeaderStream {
   /// When each unit of `window_` was added.
   PerSource<std::deque<UnitTime>> unit_times_;
   PerSource<Duration> served_times_;
+  PerSource<std::optional<SourceTime>> acknowledged_timestamps_;
+  PerSource<uint64_t> rejected_end_;
   /// The sequence numbers after the last unit that is settled, that `link_` has been sent, that any leader
   /// has been sent, and that is discarded.
   PerSource<uint64_t> settled_end_;

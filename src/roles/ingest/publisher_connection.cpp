@@ -533,6 +533,7 @@ void PublisherConnection::check_leader() {
 
 void PublisherConnection::leave_incarnation(ChannelId channel) {
   ++context_.counters.lost_incarnation_count;
+  if (stream_) context_.directory.report_timeline_end(channel, {stream_->get_acknowledged_timestamps()});
   detach_channel();
   if (state_ != State::accepted && !is_resuming()) {
     // The publisher has sent no unit, so it need not know.

@@ -13,6 +13,13 @@ BundleIndex find_join_bundle(const ReplicaLog& log) {
   return decode<ChannelSnapshot>(log.get_checkpoint(*index).snapshot).outputs.last_join_bundle;
 }
 
+PerSource<std::optional<SourceTime>> find_checkpoint_timestamps(const ReplicaLog& log) {
+  const auto index = log.find_checkpoint(std::numeric_limits<BundleIndex>::max(), log.get_last_index());
+  if (!index || *index == LogIndex{}) return {};
+  const auto sources = decode<ChannelSnapshot>(log.get_checkpoint(*index).snapshot).input.sources;
+  return {sources.video.last_timestamp, sources.audio.last_timestamp};
+}
+
 }  // namespace
 
 LastCopyReader::LastCopyReader(Runtime& runtime, const StoredLog& log, WorkBudget& budget,
@@ -52,6 +59,9 @@ bool LastCopyReader::publish(const ChannelEntry& entry) {
     }
     std::vector<Unit> units = std::exchange(frames_, {}).list_last_frames();
     std::ranges::move(std::exchange(packets_, {}), std::back_inserter(units));
+    last_timestamps_ = find_checkpoint_timestamps(log_);
+    for (const Unit& unit : units)
+      last_timestamps_[unit.source] = std::max(last_timestamps_[unit.source], std::optional(unit.timestamp));
     const EntryId last = log_.get_last_entry();
     const BundleIndex start =
         ProvisionalSalvageId{to_integer(last.term), to_integer(last.index)}.get_first_bundle();
@@ -60,7 +70,10 @@ bool LastCopyReader::publish(const ChannelEntry& entry) {
   }
   salvage_->is_provisional = entry.state == ChannelState::live && is_last_copy_provisional(entry);
   const EndRelease end{entry.is_interrupted && !has_stream_end_};
-  outputs_.set_truncated(is_partial_copy(entry, last_entry_.term, last_entry_.index) && !has_stream_end_);
+  const bool lacks_acknowledged_units = entry.has_lost_majority && std::ranges::any_of(all_sources, [&](Source source) {
+    return last_timestamps_[source] < entry.acknowledged_end.last_timestamps[source];
+  });
+  outputs_.set_truncated((lacks_acknowledged_units || is_partial_copy(entry, last_entry_.term, last_entry_.index)) && !has_stream_end_);
   outputs_.publish_read_only(&*salvage_, entry.has_lost_majority ? std::optional(end) : std::nullopt);
   return true;
 }

@@ -35,6 +35,8 @@ class LastCopyReader {
   FrameLoader frames_;
   std::vector<Unit> packets_;
   std::optional<Salvage> salvage_;
+  /// Valid with `salvage_`.
+  PerSource<std::optional<SourceTime>> last_timestamps_;
   Lifetime lifetime_;
 };
 

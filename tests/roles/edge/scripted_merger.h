@@ -24,6 +24,8 @@ struct ScriptedChannel {
   std::array<bool, 2> is_stalled{};
   /// Added to the start of a subscription without a cursor, as when the join point is no longer retained.
   BundleIndex join_offset = 0;
+  /// Each further bundle has the units of the one that is this many before it.
+  BundleIndex repeated_count = 0;
   bool is_ended = false;
   bool is_private = false;
   bool announces_catch_up = false;

@@ -260,6 +260,21 @@ TEST_P(ViewerSessionTest, OldCursorWaitsForAMergerThatStillReadsTheReplacedIncar
   EXPECT_EQ(recording.arrival_times.size(), channel.released_ends[0] - 100 + recording.get_next_bundle());
 }
 
+TEST_P(ViewerSessionTest, ViewerGetsAnErrorInsteadOfTheRepeatsOfARolledBackLog) {
+  const Recording& recording = add_viewer();
+  simulation.run_for(1s);
+  channel.is_stalled = {true, true};
+  simulation.run_for(100ms);
+  const size_t bundle_count = recording.arrival_times.size();
+  elect_leader(channel, 1);
+  channel.repeated_count = 3;
+  simulation.run_for(200ms);
+  channel.is_stalled = {};
+  simulation.run_for(1s);
+  EXPECT_EQ(recording.final_error, ErrorCode::cursor_expired);
+  EXPECT_EQ(recording.arrival_times.size(), bundle_count);
+}
+
 TEST_P(ViewerSessionTest, HeldBundlesDoNotCountTowardsTheCacheLimit) {
   // 80 MB wait for their release.
   channel.hold_time = 8000 * bundle_interval;

@@ -221,6 +221,24 @@ TEST_F(LastCopyTest, PartialCopyIsServedAndEndsWithAnError) {
   }
 }
 
+TEST_F(LastCopyTest, BestCopyThatLacksAcknowledgedUnitsEndsWithAnError) {
+  plan.faults.exceeds_durability_promise = true;
+  plan.cluster.node_counts[Role::merger] = 5;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  for (const size_t index : {0, 1}) get_network().partition(replicas[index]->host, replicas[2]->host);
+  run_for(300ms);
+  erase_disks({replicas[0], replicas[1]});
+  run_for(5s);
+  ASSERT_TRUE(find_entry()->has_lost_majority);
+  restart_edges();
+  for (const BundleIndex first_bundle : {BundleIndex{0}, first_salvage_bundle}) {
+    const Reading reading = read_output(first_bundle);
+    EXPECT_GT(reading.bundle_count, 0);
+    EXPECT_EQ(reading.error.value_or(Error{}).message, "the rest of incarnation=1 is lost");
+  }
+}
+
 TEST_F(LastCopyTest, IncarnationEndsIfAllMergersAreRestoredFromBeforeItsStart) {
   plan.faults.exceeds_durability_promise = true;
   start_run();

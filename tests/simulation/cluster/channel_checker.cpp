@@ -203,6 +203,12 @@ void ChannelChecker::record_departure(const ViewerHistory& viewer, const Simulat
   }
 }
 
+bool ChannelChecker::has_lost_unit(ChannelId incarnation) const {
+  return std::ranges::any_of(source_units_, [&](const auto& item) {
+    return item.second.outcome == UnitOutcome::acknowledged && log_.is_unit_lost(incarnation, item.first);
+  });
+}
+
 void ChannelChecker::check_skipped_units() const {
   for (const auto& [key, source] : source_units_) {
     const auto describe = [&, &key = key, &source = source] {

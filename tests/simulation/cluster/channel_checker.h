@@ -42,6 +42,8 @@ class ChannelChecker {
   void record_departure(const ViewerHistory& viewer, const SimulatedDisk::Replica& replica);
   /// Checks each viewer by itself. Call it once the publisher has all outcomes.
   void check_skipped_units() const;
+  /// Whether every disk of some acknowledged unit of `incarnation` was lost.
+  bool has_lost_unit(ChannelId incarnation) const;
   /// Call it once every incarnation of the output has been read to its end.
   void check_output_completeness(size_t output_index) const;
 

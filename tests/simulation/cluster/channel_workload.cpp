@@ -314,12 +314,18 @@ void ChannelWorkload::handle_viewer_end(ViewerRecord& record, const std::optiona
   const Cursor cursor = record.viewer->get_cursor().value_or(Cursor{});
   record.has_expired =
       (error->code == ErrorCode::cursor_expired &&
-       (may_have_expired(record.cursor_time) || is_end_lost(cursor) || is_bundle_lost(cursor))) ||
+       (may_have_expired(record.cursor_time) || is_end_lost(cursor) || is_bundle_lost(cursor) || reports_lost_units(record, *error))) ||
       (error->code == ErrorCode::unknown_channel && may_channel_be_removed());
   if (record.has_expired) return;
   violations_.add("viewer_failed", "name={} channel={} is_pinned={} code={} message={}",
                   options_.request.name, to_integer(record.history.incarnation), record.is_pinned,
                   to_integer(error->code), error->message);
+}
+
+bool ChannelWorkload::reports_lost_units(const ViewerRecord& record, const Error& error) const {
+  const ChannelId incarnation = record.history.incarnation;
+  return (error.message.starts_with("the rest of") && checker_.has_lost_unit(incarnation)) ||
+         (error.message.starts_with("the log of") && log_.may_diverge(incarnation));
 }
 
 bool ChannelWorkload::is_bundle_lost(const Cursor& cursor) const {

@@ -107,6 +107,8 @@ class ChannelWorkload {
   void handle_bundle(ViewerRecord& record, const Bundle& bundle);
   void check_playout_delay(const Unit& unit);
   void handle_viewer_end(ViewerRecord& record, const std::optional<Error>& error);
+  /// `error` names a truncated or rolled-back log, and the incarnation has really lost committed entries.
+  bool reports_lost_units(const ViewerRecord& record, const Error& error) const;
   /// Every disk that held the bundle was wiped before a new member had fetched it.
   bool is_bundle_lost(const Cursor& cursor) const;
   /// Two disks were wiped, none has the log's final entry, and `cursor` is at the end of what they have.

@@ -56,4 +56,12 @@ void record_timeline_end(ClusterState& state, NodeId merger, ChannelId channel, 
   if (updated != latest) state.put_channel(std::move(updated));
 }
 
+void record_acknowledged_end(ClusterState& state, ChannelId channel, const TimelineEnd& end) {
+  const ChannelEntry* entry = state.get_view().find_channel(channel);
+  if (entry == nullptr || entry->state < ChannelState::stopping) return;
+  ChannelEntry updated = *entry;
+  updated.acknowledged_end.merge_from({end.last_timestamps});
+  if (updated != *entry) state.put_channel(std::move(updated));
+}
+
 }  // namespace tracksplit

@@ -12,5 +12,7 @@ void extend_timeline(ClusterState& state, ChannelEntry channel, const ChannelRep
 void inherit_timeline(const ClusterState& state, ChannelEntry& successor, const ChannelEntry& predecessor);
 /// Adds what `merger` holds of `channel` to the entry of the incarnation that continues it.
 void record_timeline_end(ClusterState& state, NodeId merger, ChannelId channel, const TimelineEnd& end);
+/// Does nothing unless `channel` takes no more input.
+void record_acknowledged_end(ClusterState& state, ChannelId channel, const TimelineEnd& end);
 
 }  // namespace tracksplit
