@@ -171,9 +171,12 @@ void HlsStream::start_outputs() {
     if (shared == sharing_outputs.end() && language != original_language)
       add_rendition(Kind::captions, "captions-" + language, language);
     add_rendition(Kind::audio, "audio-" + language, language);
-    connections_.push_back(open_connection(
-        {.channel = channel_name_, .language = language, .cursor = Cursor{incarnation_, first_index_}, .accepts_salvage = true},
-        [this, index](const Frame& frame) { align_output_frame(index, frame); }));
+    connections_.push_back(
+        open_connection({.channel = channel_name_,
+                         .language = language,
+                         .cursor = Cursor{incarnation_, first_index_},
+                         .accepts_salvage = true},
+                        [this, index](const Frame& frame) { align_output_frame(index, frame); }));
   }
 }
 
@@ -202,7 +205,8 @@ void HlsStream::handle_output_frame(size_t output_index, const Frame& frame) {
 
 void HlsStream::enter_salvage(size_t output_index, const BundlesSkipped& skip) {
   is_truncated_ = true;
-  for (const size_t index : output_renditions_[output_index]) renditions_[index].rendition.enter_salvage(skip);
+  for (const size_t index : output_renditions_[output_index])
+    renditions_[index].rendition.enter_salvage(skip);
   // A delayed output stops seconds before the processed video does.
   const std::vector<Duration>& delays = description_.output_delays;
   if (delays.empty() || delays[output_index] == std::ranges::min(delays)) {

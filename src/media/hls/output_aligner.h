@@ -25,7 +25,9 @@ class OutputAligner {
       output.skipped_count += skip.end_bundle - skip.first_bundle;
     }
     const BundleIndex end =
-        frame.type == Bundle::type ? decode<BundleIndex>(frame.body.slice(0, sizeof(BundleIndex))) + 1 - output.skipped_count : 0;
+        frame.type == Bundle::type
+            ? decode<BundleIndex>(frame.body.slice(0, sizeof(BundleIndex))) + 1 - output.skipped_count
+            : 0;
     output.frames.emplace_back(end, frame);
     if (output.is_early) return;
     // A second WatchAccepted starts the next incarnation.

@@ -85,13 +85,13 @@ void write_segment(std::string& text, const Segment& segment, std::string_view s
   if (lists_parts) {
     for (const Rendition::Part& part : segment.parts) {
       const double duration = to_seconds(part.span.end - part.span.start);
-      fmt::format_to(output, "#EXT-X-PART:DURATION={:.5f},URI=\"part-{}.{}\"{}\n", duration, part.id,
-                     suffix, part.content.is_independent ? ",INDEPENDENT=YES" : "");
+      fmt::format_to(output, "#EXT-X-PART:DURATION={:.5f},URI=\"part-{}.{}\"{}\n", duration, part.id, suffix,
+                     part.content.is_independent ? ",INDEPENDENT=YES" : "");
     }
   }
   if (!segment.is_complete) return;
-  fmt::format_to(output, "#EXTINF:{:.5f},\nsegment-{}.{}\n", to_seconds(segment.get_duration()),
-                 segment.id, suffix);
+  fmt::format_to(output, "#EXTINF:{:.5f},\nsegment-{}.{}\n", to_seconds(segment.get_duration()), segment.id,
+                 suffix);
 }
 
 /// Returns the attributes of EXT-X-MEDIA between the group and the URI.
@@ -199,8 +199,8 @@ std::string write_media_playlist(const NamedRendition& named, const std::vector<
   if (rendition.is_finished()) return text + "#EXT-X-ENDLIST\n";
 
   if (!rendition.has_diverged()) {
-  fmt::format_to(output, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"part-{}.{}\"\n", rendition.get_next_part_id(),
-                 suffix);
+    fmt::format_to(output, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"part-{}.{}\"\n", rendition.get_next_part_id(),
+                   suffix);
   }
   for (const NamedRendition& other : renditions) {
     if (&other == &named || other.rendition.get_segments().empty()) continue;

@@ -119,7 +119,8 @@ void Rendition::start_divergence() {
   const bool has_open_part = pending_part_.span.start != pending_part_.span.end;
   complete_part();
   // Another edge may have a longer part with this start.
-  if (has_open_part && !segments_.empty()) segments_.back().parts.back().id = pending_part_.span.start.count() - 1;
+  if (has_open_part && !segments_.empty())
+    segments_.back().parts.back().id = pending_part_.span.start.count() - 1;
   has_diverged_ = true;
 }
 
@@ -168,7 +169,8 @@ void Rendition::complete_part() {
   if (span.start == span.end) return;
   const PartInput input = std::exchange(pending_part_, {.span = {span.end, span.end}});
   Part part{span, packager_->package_part(input)};
-  part.id = has_diverged_ ? make_content_id(span.start / 1ms, compute_checksum(part.content.data)) : span.start.count();
+  part.id = has_diverged_ ? make_content_id(span.start / 1ms, compute_checksum(part.content.data))
+                          : span.start.count();
   if (input.starts_segment) {
     if (segments_.empty() && (span.start < warmup_end_ || !part.content.is_reproducible)) return;
     if (segments_.size() == retained_segment_count) segments_.pop_front();
@@ -188,6 +190,7 @@ void Rendition::complete_segment() {
   segment.id = segment.number;
   if (has_diverged_) {
     std::vector<uint32_t> checksums;
+    checksums.reserve(segment.parts.size());
     for (const Part& part : segment.parts) checksums.push_back(compute_checksum(part.content.data));
     segment.id = make_content_id(segment.number, compute_checksum(encode_to_bytes(checksums)));
   }

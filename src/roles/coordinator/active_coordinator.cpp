@@ -305,7 +305,9 @@ void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportChannel&
 
 void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportTimelineEnd& message) {
   const NodeEntry* sender = state_.get_view().find_node(node);
-  sender != nullptr && sender->role == Role::ingest ? record_acknowledged_end(state_, message.channel, message.end) : record_timeline_end(state_, node, message.channel, message.end);
+  sender != nullptr && sender->role == Role::ingest
+      ? record_acknowledged_end(state_, message.channel, message.end)
+      : record_timeline_end(state_, node, message.channel, message.end);
 }
 
 void ActiveCoordinator::handle_message(LinkId link_id, NodeId node, const ReportLoad& message) {

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "adapters/stage/media_stage_configs.h"
 #include "adapters/directory/incarnations.h"
+#include "adapters/stage/media_stage_configs.h"
 #include "base/core/channel_settings.h"
 #include "base/core/check.h"
 #include "roles/coordinator/metadata/unverified_edits.h"

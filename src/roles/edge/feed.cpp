@@ -74,7 +74,8 @@ void Feed::handle_message(const SubscribeAccepted& accepted) {
 void Feed::handle_message(const EncodedVideoPart& part) {
   if (!cache_) throw ProtocolError("a video part precedes SubscribeAccepted");
   if (range_ && part.index >= range_->end) return;
-  if (part.index == cache_->get_video_end() && !timestamp_guard_.check_part(part)) return handle_divergence(part.index);
+  if (part.index == cache_->get_video_end() && !timestamp_guard_.check_part(part))
+    return handle_divergence(part.index);
   if (!cache_->add_video(part, runtime_.now())) return handle_duplicate(part);
   if (!range_) detect_delayed_part(part.index);
   const std::optional<Instant> previous_time = std::exchange(last_bundle_time_, runtime_.now());
@@ -119,16 +120,18 @@ void Feed::precede_feed(const Feed& successor) {
 void Feed::handle_message(const EncodedAudioPart& part) {
   if (!cache_) throw ProtocolError("an audio part precedes SubscribeAccepted");
   if (range_ && part.index >= range_->end) return;
-  const bool is_next = part.output_index < languages_.size() && part.index == cache_->get_received_end(part.output_index);
+  const bool is_next =
+      part.output_index < languages_.size() && part.index == cache_->get_received_end(part.output_index);
   if (is_next && !timestamp_guard_.check_part(part)) return handle_divergence(part.index);
   if (cache_->add_audio(part)) handle_progress();
 }
 
 void Feed::handle_divergence(BundleIndex index) {
   has_diverged_ = true;
-  fail_readers({.code = ErrorCode::cursor_expired,
-                .message = fmt::format("the log of incarnation={} was rolled back: bundle={} repeats earlier units",
-                                       to_integer(channel_), index)});
+  fail_readers(
+      {.code = ErrorCode::cursor_expired,
+       .message = fmt::format("the log of incarnation={} was rolled back: bundle={} repeats earlier units",
+                              to_integer(channel_), index)});
 }
 
 void Feed::handle_message(const OutputSuspension& suspension) {

@@ -4,8 +4,9 @@
 
 namespace tracksplit {
 
-/// Detects that a new subscription repeats units of the cache. That happens if both disks of a committed entry
-/// were rolled back, and the log was decided again. Each log is ordered, so only a track's first new unit is read.
+/// Detects that a new subscription repeats units of the cache. That happens if both disks of a committed
+/// entry were rolled back, and the log was decided again. Each log is ordered, so only a track's first new
+/// unit is read.
 class TimestampGuard {
  public:
   TimestampGuard() = default;

@@ -359,8 +359,8 @@ bool ViewerSession::move_to_salvage() {
   if (incarnation == ChannelId::none || (incarnation != channel_ && writer_.is_internal())) return false;
   Feed* feed = context_.feeds.get_replay_feed(*channel, LiveSalvageId{origin}.get_first_bundle());
   if (feed == nullptr) return false;
-  salvage_ = std::make_unique<SalvageRequest>(
-      SalvageRequest{incarnation, origin, find_bundle_timestamp(*feed_->get_cache(), output_index_, origin - 1)});
+  salvage_ = std::make_unique<SalvageRequest>(SalvageRequest{
+      incarnation, origin, find_bundle_timestamp(*feed_->get_cache(), output_index_, origin - 1)});
   attach_to_feed(*feed);
   return true;
 }
@@ -417,8 +417,10 @@ bool ViewerSession::accept_request() {
   is_accepted_ = true;
   attach_to_feed(*feed_);
   // A viewer that resumes in a salvage may know it by its ChannelEntry::salvage_incarnation.
-  const bool keeps_cursor = request_.cursor && request_.cursor->incarnation != ChannelId::none && !has_changed_incarnation_;
-  writer_.start_stream(*feed_, {keeps_cursor ? request_.cursor->incarnation : channel_, *next_bundle_}, request_.language);
+  const bool keeps_cursor =
+      request_.cursor && request_.cursor->incarnation != ChannelId::none && !has_changed_incarnation_;
+  writer_.start_stream(*feed_, {keeps_cursor ? request_.cursor->incarnation : channel_, *next_bundle_},
+                       request_.language);
   return true;
 }
 

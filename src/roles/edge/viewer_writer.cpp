@@ -17,9 +17,8 @@ std::optional<BundleIndex> ViewerWriter::choose_first_bundle(const BundleCache& 
 }
 
 void ViewerWriter::start_stream(const Feed& feed, Cursor cursor, const std::string& language) {
-  send_message(WatchAccepted{.cursor = cursor,
-                             .format = feed.get_format(),
-                             .write_interval = context_.options.write_interval});
+  send_message(WatchAccepted{
+      .cursor = cursor, .format = feed.get_format(), .write_interval = context_.options.write_interval});
   if (origin_ == ViewerOrigin::browser) send_channel_description(feed, language);
   if (is_adaptive()) adaptive_sender_->start_stream();
   is_feed_described_ = false;

@@ -75,7 +75,9 @@ class LeaderStream {
   void apply_progress(const PublishProgress& progress);
 
   /// Of the last acknowledged units, with the session's offset.
-  const PerSource<std::optional<SourceTime>>& get_acknowledged_timestamps() const { return acknowledged_timestamps_; }
+  const PerSource<std::optional<SourceTime>>& get_acknowledged_timestamps() const {
+    return acknowledged_timestamps_;
+  }
   const StreamKey& get_key() const { return key_; }
   /// The sequence numbers after the last unit that any leader has been sent.
   const PerSource<uint64_t>& get_forwarded_end() const { return forwarded_end_; }

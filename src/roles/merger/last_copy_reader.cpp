@@ -70,10 +70,13 @@ bool LastCopyReader::publish(const ChannelEntry& entry) {
   }
   salvage_->is_provisional = entry.state == ChannelState::live && is_last_copy_provisional(entry);
   const EndRelease end{entry.is_interrupted && !has_stream_end_};
-  const bool lacks_acknowledged_units = entry.has_lost_majority && std::ranges::any_of(all_sources, [&](Source source) {
-    return last_timestamps_[source] < entry.acknowledged_end.last_timestamps[source];
-  });
-  outputs_.set_truncated((lacks_acknowledged_units || is_partial_copy(entry, last_entry_.term, last_entry_.index)) && !has_stream_end_);
+  const bool lacks_acknowledged_units =
+      entry.has_lost_majority && std::ranges::any_of(all_sources, [&](Source source) {
+        return last_timestamps_[source] < entry.acknowledged_end.last_timestamps[source];
+      });
+  outputs_.set_truncated(
+      (lacks_acknowledged_units || is_partial_copy(entry, last_entry_.term, last_entry_.index)) &&
+      !has_stream_end_);
   outputs_.publish_read_only(&*salvage_, entry.has_lost_majority ? std::optional(end) : std::nullopt);
   return true;
 }

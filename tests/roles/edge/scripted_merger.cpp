@@ -87,7 +87,8 @@ bool ScriptedMerger::send_parts(Subscription& subscription) {
   for (size_t output = 0; output < subscription.next_audio.size(); ++output) {
     for (BundleIndex& index = subscription.next_audio[output]; index < channel.released_ends[output];
          ++index) {
-      const Bundle bundle = ScriptedChannel::make_bundle(stream.channel, index - channel.repeated_count, output);
+      const Bundle bundle =
+          ScriptedChannel::make_bundle(stream.channel, index - channel.repeated_count, output);
       if (index == subscription.next_video) {
         link->send(VideoPart{stream, subscription.next_video++, index % ScriptedChannel::join_interval == 0,
                              channel.is_private, channel.hold_time, bundle.video});

@@ -39,7 +39,8 @@ class LiveSalvageTest : public ScriptedRunTest, public testing::WithParamInterfa
 
   std::vector<SimulatedNode*> majority;
 };
-INSTANTIATE_TEST_SUITE_P(RemainingReplica, LiveSalvageTest, testing::Combine(testing::Values(0, 1), testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(RemainingReplica, LiveSalvageTest,
+                         testing::Combine(testing::Values(0, 1), testing::Bool()));
 
 TEST_P(LiveSalvageTest, ViewerGetsTheUnitsThatWereBeingProcessed) {
   start_run();

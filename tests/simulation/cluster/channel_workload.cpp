@@ -312,10 +312,10 @@ void ChannelWorkload::handle_viewer_end(ViewerRecord& record, const std::optiona
   record.is_finished = true;
   if (!error) return;
   const Cursor cursor = record.viewer->get_cursor().value_or(Cursor{});
-  record.has_expired =
-      (error->code == ErrorCode::cursor_expired &&
-       (may_have_expired(record.cursor_time) || is_end_lost(cursor) || is_bundle_lost(cursor) || reports_lost_units(record, *error))) ||
-      (error->code == ErrorCode::unknown_channel && may_channel_be_removed());
+  record.has_expired = (error->code == ErrorCode::cursor_expired &&
+                        (may_have_expired(record.cursor_time) || is_end_lost(cursor) ||
+                         is_bundle_lost(cursor) || reports_lost_units(record, *error))) ||
+                       (error->code == ErrorCode::unknown_channel && may_channel_be_removed());
   if (record.has_expired) return;
   violations_.add("viewer_failed", "name={} channel={} is_pinned={} code={} message={}",
                   options_.request.name, to_integer(record.history.incarnation), record.is_pinned,

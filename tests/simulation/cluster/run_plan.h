@@ -39,7 +39,7 @@ enum class FaultProfile : uint8_t {
 inline constexpr std::array<std::string_view, 12> fault_profile_names{
     "processors",           "mergers",   "mixed",           "disk_losses",
     "wipes_and_rollbacks",  "churn",     "double_failures", "shortages",
-    "shortages_and_faults", "sentences", "playout_delays", "plain_viewers"};
+    "shortages_and_faults", "sentences", "playout_delays",  "plain_viewers"};
 
 /// Everything about a run that its seed decides in advance.
 struct RunPlan {
