@@ -1,0 +1,10 @@
+# A last copy that lacked acknowledged units ended without an error
+
+- **Found by:** The project's audit, which excused it after the loss of two disks.
+- **Symptom:** A pinned viewer got `WatchEnded`, although the newest acknowledged units were on no disk.
+- **Cause:** A copy cannot know what the other two replicas committed without it.
+- **Fix:** The ingest knows. When it leaves a lost incarnation, it reports its last acknowledged timestamps, and the directory keeps them. A last copy that ends
+  before them serves its output and salvage, and then `cursor_expired`.
+- **Cost:** One more directory write per lost incarnation.
+- **What remains:** The ingest may fail too, and a viewer may reach the end before the report does. Live viewers move to the successor without an error.
+- **Test:** `LastCopyTest.BestCopyThatLacksAcknowledgedUnitsEndsWithAnError`.
