@@ -5,4 +5,4 @@
 - **Cause:** Audio and video shared one count, which never fell.
 - **Fix:** Each source may fail three times in 10 minutes.
 - **Cost:** A stream that crashes its converter less often than that is never refused. Each loss is still reported.
-- **Test:** `StreamNormalizerTest.RestartsAreLimitedPerSourceAndExpire`.
+- **Test:** `StreamNormalizerTest.RestartsAreLimitedPerSourceAndExpire`, which failed with a shared count.

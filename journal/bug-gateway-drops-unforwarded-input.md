@@ -9,7 +9,7 @@
   suspected, and until a new leader has answered. The encoder is warned about the units that remain unknown.
 - **Cost:** The successor starts with a backlog as long as the outage, and catches up at the usual pace. Its first frames are thus late instead of lost: by 2.0 s in
   the worst of 100 simulated runs with double failures. After a leader change, an encoder's frames wait for one more commit. Other native publishers are unchanged.
-- **Test:** `BackupPublisherTest`.
+- **Test:** `BackupPublisherTest`, all of whose cases failed without the report.
 
 ## What remains
 

@@ -44,7 +44,8 @@ class Publisher {
     std::function<void()> on_waiting;
     /// The cluster has suspended or resumed the channel. The application keeps publishing.
     std::function<void(const ChannelSuspension& suspension)> on_suspension;
-    /// After on_waiting, runs repeatedly while the other publisher sends a backlog or the cluster is stalled.
+    /// After on_waiting, runs repeatedly while nothing shows that the source of the other publisher still
+    /// runs.
     std::function<void()> on_delayed;
   };
 

@@ -14,8 +14,8 @@ struct PublishForwarded {
   PerSource<uint64_t> end_sequence;
 };
 
-/// Repeated after PublishWaiting while the other session sends a backlog, or no leader answers. That
-/// session's source may have stopped already.
+/// Repeated after PublishWaiting while the other session is silent or sends a backlog, or no leader answers.
+/// That session's source may have stopped already.
 struct PublishDelayed {
   static constexpr MessageType type = 19;
 };

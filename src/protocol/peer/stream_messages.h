@@ -73,8 +73,8 @@ struct InputOccupied {
   static constexpr size_t base_field_count = 2;
   StreamKey stream;
   bool is_takeover_near = false;
-  /// The other session's units wait in the leader, so they do not show that its source still runs.
-  bool has_backlog = false;
+  /// The other session is silent or sends a backlog, so nothing shows that its source still runs.
+  bool may_have_stopped = false;
 };
 
 struct InputUnit {

@@ -278,7 +278,7 @@ void PublisherConnection::handle_message(const InputOccupied& message) {
   stream_->close(false);
   context_.leaders.confirm_leader(message.stream.channel);
   outage_monitor_.record_progress(context_.runtime.get_observed_time());
-  if (!message.has_backlog) delay_report_time_ = context_.runtime.now();
+  if (!message.may_have_stopped) delay_report_time_ = context_.runtime.now();
   if (state_ == State::awaiting_takeover && !message.is_takeover_near) return;
   set_state(State::awaiting_takeover);
   is_waiting_backup_ = true;

@@ -139,7 +139,7 @@ class PublisherConnection {
   Instant unread_backlog_end_time_;
   /// Since then, the leader has seen nothing of the units that wait in this ingest.
   Instant deferral_report_time_;
-  /// Of the last PublishDelayed, or of a later InputOccupied without a backlog.
+  /// Of the last PublishDelayed, or of a later InputOccupied about a live session.
   Instant delay_report_time_;
   std::vector<NodeId> limiting_mergers_;
   Suspension suspension_;

@@ -137,8 +137,8 @@ void InputStream::open_input(Link& link, const OpenInput& message) {
              !takeover_.allows_takeover(runtime_.get_observed_time())) {
     last_backup_request_time_ = runtime_.get_observed_time();
     if (message.has_new_input) takeover_.record_backup_input(*last_backup_request_time_);
-    return link.send(
-        InputOccupied{message.stream, takeover_.is_takeover_near(*last_backup_request_time_), has_backlog()});
+    return link.send(InputOccupied{message.stream, takeover_.is_takeover_near(*last_backup_request_time_),
+                                   has_backlog() || takeover_.is_session_silent(*last_backup_request_time_)});
   } else {
     append_(SessionRecord{session.id, session.first_sequence});
     // A backup probably lacks the same source, and waiting for that would stall the output.

@@ -119,7 +119,6 @@ class InputStream {
   void log_due_suspensions();
   /// Among backups, the end of one session does not end the stream while another waits to continue it.
   bool is_successor_waiting() const;
-  /// See InputOccupied::has_backlog.
   bool has_backlog() const;
   void close_previous_stream();
   bool is_replaced_in_predecessor(uint64_t session_id) const {

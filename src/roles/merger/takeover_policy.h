@@ -49,6 +49,8 @@ class TakeoverPolicy {
            (backup_input_count_ >= 2 && now - last_input_time_ >= longest_pause_ + timeout_);
   }
   bool is_takeover_near(Instant now) const { return now - last_unit_time_ >= timeout_ / 4; }
+  /// Only a longer timeout of the links still prevents the takeover.
+  bool is_session_silent(Instant now) const { return now - last_unit_time_ >= min_timeout; }
 
  private:
   /// Encoders pause this long whatever the links do.

@@ -29,6 +29,13 @@ TEST(TakeoverPolicyTest, TakeoverWaitsForTheFailoverOfALinkWithALongerTimeout) {
   EXPECT_TRUE(policy.allows_takeover(Instant(2100ms)));
 }
 
+// The gateway discards a backup's frames after 1.5 s beside a session that is not silent.
+TEST(TakeoverPolicyTest, SessionIsSilentBeforeALongerTimeoutEnds) {
+  const TakeoverPolicy policy(Instant(), {.silence_timeout = 1s});
+  EXPECT_FALSE(policy.is_session_silent(Instant(599ms)));
+  EXPECT_TRUE(policy.is_session_silent(Instant(600ms)));
+}
+
 TEST(TakeoverPolicyTest, SilenceIsAnnouncedBeforeTheTakeover) {
   const TakeoverPolicy policy{Instant()};
   EXPECT_FALSE(policy.is_takeover_near(Instant(100ms)));
