@@ -11,7 +11,8 @@ namespace tracksplit {
 namespace {
 
 constexpr size_t max_line_size = 80;
-/// Players remove a caption after 3 s.
+/// Players remove a caption after this.
+constexpr Duration display_duration = 3s;
 constexpr Duration repeat_interval = 2s;
 /// Limits the effect of a wrong end time.
 constexpr Duration max_sentence_duration = 60s;
@@ -41,11 +42,14 @@ class CaptionsStage final : public MediaStage {
   void process_unit(const Unit& unit) override {
     write_held_result();
     const SourceTime now = unit.timestamp;
+    discard_lines_at_gap(now);
     // A successor repeats the whole schedule since the last pause, and so knows which lines were shown.
     if (lines_.empty() && now >= next_line_time_) busy_start_time_ = now;
     tracker_.add_unit(now, reader_.is_in_sentence());
     Bytes packet = unit.payload;
-    if (const auto sentence = reader_.extract_sentence(packet, now)) schedule_lines(*sentence, now);
+    if (const auto sentence = reader_.extract_sentence(packet, now);
+        sentence && !precedes_gap(*sentence, now))
+      schedule_lines(*sentence, now);
     const std::string line = take_line(now);
     if (unit.has_flag(unit_flags::decode_only)) return;
     const bool needs_replay = has_replay_count_ && (!lines_.empty() || reader_.is_in_sentence());
@@ -84,6 +88,22 @@ class CaptionsStage final : public MediaStage {
   void write_held_result() {
     if (const std::optional<Result> result = std::exchange(held_result_, std::nullopt))
       write_result_(Bytes::copy_from(result->text), result->replay_count << external_replay_count_shift);
+  }
+
+  /// After a gap that outlasts a caption, as at an encoder's restart, earlier words would appear over
+  /// unrelated pictures.
+  void discard_lines_at_gap(SourceTime now) {
+    const SourceTime previous_time = std::exchange(input_time_, now).value_or(now);
+    if (now - previous_time <= display_duration) return;
+    gap_end_ = now;
+    lines_.clear();
+    shown_size_ = 0;
+  }
+
+  /// A model reports its last sentence only after the gap, and its times are approximate.
+  bool precedes_gap(const Sentence& sentence, SourceTime now) const {
+    return gap_end_ && now - *gap_end_ < max_sentence_duration &&
+           sentence.end < *gap_end_ - display_duration / 2;
   }
 
   std::string take_line(SourceTime now) {
@@ -146,6 +166,8 @@ class CaptionsStage final : public MediaStage {
   std::optional<Result> held_result_;
   SourceTime next_line_time_ = SourceTime::min();
   SourceTime busy_start_time_;
+  std::optional<SourceTime> input_time_;
+  std::optional<SourceTime> gap_end_;
   /// Of the sentence that is still growing.
   size_t shown_size_ = 0;
 };

@@ -19,6 +19,8 @@ constexpr int chunks_per_partial_text = 10;
 constexpr int max_chunks_per_utterance = 80;
 /// The decoder reports speech only some time after its start, and then uses the audio before it too.
 constexpr Duration speech_detection_time = 400ms;
+/// A longer gap in the timestamps is a pause in the speech.
+constexpr Duration max_utterance_gap = 1s;
 
 /// The sentence that stands for discarded audio.
 constexpr const char* omission_mark = "[...]";
@@ -156,6 +158,9 @@ void SpeechRecognizer::recognize_until_stopped(const std::stop_token& stop) {
       const std::lock_guard lock(mutex_);
       sentences_.push_back({{omission_mark, chunk->timestamp, chunk->timestamp}});
     }
+    // Otherwise the new origin would move the utterance's words behind the gap.
+    if (utterance_chunk_count != 0 && chunk->timestamp - (origin + decoded_duration) > max_utterance_gap)
+      end_utterance();
     origin = chunk->timestamp - decoded_duration;
     decoded_duration += Duration(1s) * std::ssize(chunk->samples) / model_sample_rate;
     ps_process_raw(decoder.get(), chunk->samples.data(), chunk->samples.size(), FALSE, FALSE);

@@ -246,6 +246,16 @@ TEST_F(AudioModelTest, LastCaptionHasTheQueuedLinesWhenTheStreamEnds) {
   EXPECT_EQ(harness.results.back().payload.as_text(), "") << "a pause of the input is no end";
 }
 
+TEST_F(AudioModelTest, CaptionsDropWaitingLinesOnlyAtAGapThatOutlastsACaption) {
+  for (const auto& [gap, expected_count] : {std::pair(2s, 3), std::pair(7s, 1)}) {
+    std::vector<Unit> input = write_sentences(
+        generate_silence(6),
+        {{{repeat_text("one ", 15)}}, {{repeat_text("two ", 15)}}, {{repeat_text("three ", 10)}}});
+    for (Unit& unit : std::span(input).subspan(30)) unit.timestamp += gap;
+    EXPECT_THAT(list_captions(input), testing::SizeIs(expected_count));
+  }
+}
+
 TEST_F(AudioModelTest, CaptionsDoNotRepeatTheLinesOfEarlierVersions) {
   std::vector<Unit> input = generate_silence(10);
   const std::string start = repeat_text("one ", 15);

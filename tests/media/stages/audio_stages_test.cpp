@@ -239,6 +239,25 @@ TEST(Transcribe, GivesCaptionsForSpeechAndLeavesTheAudioUnchanged) {
   EXPECT_THAT(lines.back(), HasSubstr("welcome"));
 }
 
+TEST(Transcribe, GivesNoCaptionForSpeechBeforeAnEncodersRestart) {
+  const ClipDirectory clips;
+  std::vector<Unit> input = generate_speech(clips);
+  // The encoder dies in the middle of the sentence, and sends silence 7 s later.
+  const SourceTime stop_time = input[0].timestamp + 2500ms;
+  std::erase_if(input, [&](const Unit& unit) {
+    return unit.timestamp >= stop_time && unit.timestamp < stop_time + 7s;
+  });
+  for (const Unit& unit : generate_speech(clips)) input.emplace_back(unit).timestamp += 21s;
+  const std::vector<Unit> transcribed = process_units(make_waiting_offer("transcribe"), input);
+  std::vector<std::string> lines;
+  for (const Unit& unit : process_units(make_stage_offer("captions", Source::audio), transcribed)) {
+    if (unit.payload.empty() || unit.timestamp < stop_time) continue;
+    EXPECT_GT(unit.timestamp, input[0].timestamp + 21s) << unit.payload.as_text();
+    lines.emplace_back(unit.payload.as_text());
+  }
+  EXPECT_THAT(lines, testing::Contains(HasSubstr("welcome")));
+}
+
 TEST(Transcribe, KeepsAnsweringWhileTheRecognizerIsStalledAndThenSkipsAhead) {
   const ClipDirectory clips;
   // The recognizer stalls while it reads one file of its model, which is a pipe.
