@@ -31,6 +31,26 @@ COUNT_REPLAYS_SCRIPT = """{
     appendBuffer.call(this, bytes);
   };
 }"""
+# Half of a browser's connections to one host. The others remain for media.
+MAX_BLOCKING_REQUEST_COUNT = 3
+# Records how many playlist reloads wait at the edge at once. One that follows a poll is answered at once.
+COUNT_BLOCKING_REQUESTS_SCRIPT = """{
+  const [{ open }, { text }] = [XMLHttpRequest.prototype, Response.prototype];
+  let [isAfterPoll, requests] = [false, []];
+  window.maxBlockingCount = 0;
+  Response.prototype.text = function () {
+    return text.call(this).finally(() => {
+      isAfterPoll = true;
+      setTimeout(() => { isAfterPoll = false; });
+    });
+  };
+  XMLHttpRequest.prototype.open = function (method, url, ...options) {
+    open.call(this, method, url, ...options);
+    if (isAfterPoll || !url.includes('_HLS_msn')) return;
+    requests = [...requests.filter(({ readyState }) => readyState == XMLHttpRequest.OPENED), this];
+    maxBlockingCount = Math.max(maxBlockingCount, requests.length);
+  };
+}"""
 # The encoder's beeps have no words, so the script gives a caption to the player's track.
 ADD_CAPTION_SCRIPT = """{
   document.head.insertAdjacentHTML('beforeend', '<style>::cue { background: #123456; }</style>');
@@ -147,15 +167,10 @@ class ViewerTest(unittest.TestCase):
             new player.constructor(document.body.appendChild(document.createElement('video')),
             { language, ...Object.fromEntries(new URLSearchParams(location.search)) }))]""")
         self.wait_for_page("players.every(({ state }) => state == 'live')")
-        self.evaluate_expression("document.addEventListener('waiting', () => ++window.stallCount, true)")
-
-        def is_playing_without_stalls() -> bool:
-            self.evaluate_expression("window.stallCount = 0")
-            time.sleep(8)
-            return bool(self.evaluate_expression(
-                "stallCount == 0 && players.every(({ hls }) => hls.lowLatencyMode)"))
-
-        wait_until(is_playing_without_stalls, "playback without stalls")
+        self.evaluate_expression(COUNT_BLOCKING_REQUESTS_SCRIPT)
+        self.evaluate_expression("window.starts = players.map(({ hls }) => [hls, hls.media.currentTime]); 0")
+        self.wait_for_page("starts.every(([{ media }, time]) => media?.currentTime > time + 8)")
+        self.assertIn(self.evaluate_expression("maxBlockingCount"), range(1, MAX_BLOCKING_REQUEST_COUNT + 1))
         self.cluster.run_command("channel", "stop", CHANNEL)
         self.wait_for_page("player.state == 'stopped' && video.readyState == 0")
         take_recording(self.browser)
