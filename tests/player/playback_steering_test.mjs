@@ -2,7 +2,9 @@ import assert from 'node:assert/strict';
 import { afterEach, beforeEach, test } from 'node:test';
 
 import { DelayController } from '../../web/player/delay_controller.js';
+import { FramePositions } from '../../web/player/frame_positions.js';
 import { PlaybackSteering } from '../../web/player/playback_steering.js';
+import { ReplayGate } from '../../web/player/replay_gate.js';
 
 let video, steering;
 
@@ -46,3 +48,31 @@ for (const canPlay of [true, false]) {
     assert.equal(steering.cannotStart, !canPlay);
   });
 }
+
+test('does not seek by less than the error of the reported position', () => {
+  video.currentTime = 10;
+  video.buffered.start = () => 9;
+  steering.steerPlayback(0.03, 10.2, false);
+  assert.equal(video.currentTime, 10);
+});
+
+test('a new timeline of an output shows nothing before the position at which the previous one stopped', () => {
+  const positions = new FramePositions();
+  positions.savePosition('7 0', { played: { length: 1 }, currentTime: 10.22 });
+  positions.savePosition('7 0', { played: { length: 0 }, currentTime: 0 });
+  const minPosition = positions.getMinPosition('7 0', 9);
+  assert.deepEqual([positions.getMinPosition('8 0', 9), positions.getMinPosition('7 0', -100)], [0, 0]);
+  const controller = new DelayController('default');
+  controller.addArrival(0, 10.2);
+  steering.destroy();
+  steering = new PlaybackSteering(video, controller, undefined, minPosition);
+  const replays = { replayTime: 10.1, releaseReplay: () => delete replays.replayTime };
+  const gate = new ReplayGate(video, replays, minPosition);
+  gate.checkPosition();
+  gate.destroy();
+  steering.steerPlayback(0, 10.2, false);
+  assert.deepEqual([video.currentTime, replays.replayTime], [0, undefined]);
+  video.buffered.end = () => 10.4;
+  steering.steerPlayback(0.2, 10.4, false);
+  assert.equal(video.currentTime.toFixed(2), '10.30');
+});

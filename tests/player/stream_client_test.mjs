@@ -325,3 +325,35 @@ test('resumes without video if it loses its edge between a skip and the keyframe
   sockets[0].onclose();
   assert.deepEqual([sockets[1].request.next_bundle, sockets[1].request.rendition], ['50', '255']);
 });
+
+// The newest connection delivers one bundle every 50 ms.
+async function playLowestRendition(durationMs, onTick = () => {}) {
+  for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 50) {
+    const socket = sockets.at(-1);
+    if (socket.nextIndex === undefined) socket.acceptRequest(socket.nextIndex = Number(socket.request.next_bundle ?? 0)).sendRendition(2);
+    socket.sendFrame(socket.nextIndex, 50 * socket.nextIndex++);
+    onTick(elapsedMs);
+    await advanceTime(50);
+  }
+}
+
+test('changes its language on a slow link with one connection at a time, and few of them', async () => {
+  startClient();
+  await playLowestRendition(13_000, (elapsedMs) => {
+    if (elapsedMs % 1000 === 0 && elapsedMs >= 3000 && elapsedMs <= 10_000) client.selectLanguage(`language-${elapsedMs / 1000}`);
+    assert.equal(getOpenHosts().length, 1);
+  });
+  assert.ok(sockets.length <= 6, `socket_count=${sockets.length}`);
+  assert.equal(sockets.at(-1).request.language, 'language-10');
+  assert.deepEqual(events, ['discontinuity', ...Array(260).keys()]);
+});
+
+test('keeps its connection on a slow link if the token has expired before a switch', async () => {
+  startClient({ language: 'fr', token: 'expired' });
+  await playLowestRendition(2100);
+  isHttpReachable = true;
+  client.selectLanguage('es');
+  await playLowestRendition(50);
+  sockets[1].sendError(UNAUTHORIZED, '', 'the token has expired');
+  assert.deepEqual([events.at(-1), sockets[0].isClosed], ['kept fr', false]);
+});

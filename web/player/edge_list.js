@@ -60,6 +60,14 @@ export class EdgeList {
     }
   }
 
+  /** Returns whether the edge at `address` still accepts the player's token, if there is one. @param {string} address */
+  async checkAccess(address) {
+    if (!this.#settings.token) return true;
+    const response = await fetch(makeChannelUrl(this.#settings, 'access', address),
+      { method: 'HEAD', cache: 'no-store', signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) }).catch(() => null);
+    return !!response?.ok;
+  }
+
   /**
    * Probes the addresses in turn. New requests notice the end of an outage sooner than TCP's retransmissions, and
    * Firefox delays a WebSocket by up to a minute after failed ones.

@@ -12,6 +12,7 @@ import { StreamClient } from './stream_client.js';
 /**
  * @import { Bundle } from './edge_connection.js'
  * @import { EdgeList } from './edge_list.js'
+ * @import { FramePositions } from './frame_positions.js'
  * @import { ChannelDescription, Unit } from './messages.js'
  * @import { Language, Mark, Problem, Settings, Source, SourceListener } from './source.js'
  *
@@ -26,8 +27,6 @@ import { StreamClient } from './stream_client.js';
 // A longer gap starts a new timeline instead of being filled with silence.
 const MAX_GAP_S = 12;
 const MAX_LIVE_LAG_MS = 1500;
-// Less than a frame, so that the last picture before a replay is shown.
-const REPLAY_LEAD_TIME_S = 0.02;
 const OMITTED_VIDEO = { track: 'video', content: 'omitted' };
 
 /** @param {string} track @param {Unit | undefined} unit @returns {Mark[]} */
@@ -49,6 +48,9 @@ export class FrameSource {
   #edges;
   #client;
   #captions;
+  #positions;
+  /** The incarnation and output delay of the element's media. Languages with equal delays share their video. */
+  #outputKey = '';
   #loading = new AbortController();
   /** @type {Timeline | null} */
   #timeline = null;
@@ -61,8 +63,12 @@ export class FrameSource {
   #isDiscontinuous = false;
   #wasBehind = false;
 
-  /** @param {HTMLVideoElement} video @param {Settings} settings @param {EdgeList} edges @param {SourceListener} listener */
-  constructor(video, settings, edges, listener) {
+  /**
+   * @param {HTMLVideoElement} video @param {Settings} settings @param {EdgeList} edges @param {SourceListener} listener
+   * @param {FramePositions} positions
+   */
+  constructor(video, settings, edges, listener, positions) {
+    this.#positions = positions;
     this.#edges = edges;
     this.#video = video;
     this.#settings = settings;
@@ -133,6 +139,7 @@ export class FrameSource {
 
   destroy() {
     this.stopLoading();
+    this.#positions.savePosition(this.#outputKey, this.#video);
     this.#video.textTracks.removeEventListener('change', this.#handleCaptionMenu);
     this.#captions.destroy();
     URL.revokeObjectURL(this.#video.src);
@@ -186,8 +193,12 @@ export class FrameSource {
     const gap = time - (this.#timeline?.bundleMarks.at(-1)?.time ?? NaN);
     const canContinue = gap < MAX_GAP_S && (gap > 0 || !this.#isDiscontinuous);
     this.#isDiscontinuous = false;
+    const previousKey = this.#outputKey;
+    this.#outputKey = `${this.#client.incarnation} ${this.#delaysMs.get(this.#describedLanguage)}`;
     if (this.#timeline && canContinue) return this.#timeline;
 
+    this.#positions.savePosition(previousKey, this.#video);
+    const minPosition = this.#positions.getMinPosition(this.#outputKey, time);
     this.#endTimeline();
     // Chromium keeps drawing a cue that is removed after its media.
     this.#captions.removeCues();
@@ -200,9 +211,9 @@ export class FrameSource {
     const writer = new MediaWriter(mediaSource, (error) => this.#handleMediaError(error));
     this.#timeline = {
       writer,
-      replayGate: new ReplayGate(this.#video, writer, REPLAY_LEAD_TIME_S),
+      replayGate: new ReplayGate(this.#video, writer, minPosition),
       controller,
-      steering: new PlaybackSteering(this.#video, controller, () => this.#listener.onChange()),
+      steering: new PlaybackSteering(this.#video, controller, () => this.#listener.onChange(), minPosition),
       bundleMarks: [],
     };
     this.#listener.onAttach();

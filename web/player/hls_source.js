@@ -5,7 +5,7 @@ import { adaptLatency, getLatencyOptions, makePlaylistLoader, measureRoundTrip }
 import { HlsReplays } from './hls_replays.js';
 import { ReplayGate } from './replay_gate.js';
 import { SegmentPrefetcher } from './segment_prefetcher.js';
-import { getTokenProblem, makeChannelUrl, MediaSourceClass, RETRY_DELAY_MS } from './source.js';
+import { getTokenProblem, makeChannelUrl, MediaSourceClass, MIN_SEEK_DISTANCE_S, RETRY_DELAY_MS } from './source.js';
 
 /**
  * @import { default as Hls, DateRange, FragParsedData, LevelDetails } from 'hls.js'
@@ -16,8 +16,6 @@ import { getTokenProblem, makeChannelUrl, MediaSourceClass, RETRY_DELAY_MS } fro
 
 /** @type {Record<number, Problem>} */
 const PROBLEMS_BY_STATUS = { 404: 'offline', 410: 'stopped', 415: 'unplayable' };
-// hls.js has appended the replay already, and Firefox reports its position up to 40 ms late.
-const REPLAY_LEAD_TIME_S = 0.08;
 const POLL_TIMEOUT_MS = 10_000;
 
 /** @param {{name: string}} track */
@@ -75,7 +73,7 @@ export class HlsSource {
     this.#listener = listener;
     this.#edges = edges;
     this.#address = edges.lastAddress;
-    this.#replayGate = new ReplayGate(video, this.#replays, REPLAY_LEAD_TIME_S);
+    this.#replayGate = new ReplayGate(video, this.#replays);
     this.#loading.signal.addEventListener('abort', () => this.#replayGate.destroy());
     video.addEventListener('waiting', () => this.#checkEdge(), { signal: this.#loading.signal });
     this.#checkEdge();
@@ -125,7 +123,7 @@ export class HlsSource {
     const shift = ranges.findLast(({ content, isOver }) => content === 'shifted' && isOver);
     if (shift && shift.id !== this.#lastShiftId) {
       this.#lastShiftId = shift.id;
-      this.#video.currentTime += 0.001;
+      this.#video.currentTime += MIN_SEEK_DISTANCE_S;
     }
     return ranges.filter(({ isOver }) => !isOver).map(({ track, content }) => ({ track, content }));
   }
@@ -211,11 +209,7 @@ export class HlsSource {
     hls.once(Events.LEVEL_UPDATED, (_, { details }) => this.#position.restorePosition(hls, this.#video, details));
     hls.on(Events.FRAG_PARSED, (_, data) =>
       keepSegmentPartial(data, this.#playlists[data.frag.type === 'audio' ? 'audio' : 'video']));
-    hls.on(Events.BUFFER_APPENDING, (_, { type, data, offset }) => {
-      if (type !== 'video') return;
-      this.#replays.addFragments(data, offset ?? 0, this.#video.currentTime);
-      this.#replayGate.checkPosition();
-    });
+    this.#replays.interceptAppends(hls, HlsClass, this.#video, () => this.#replayGate.checkPosition());
     hls.on(Events.ERROR, (_, { type }) => {
       if (type === HlsClass.ErrorTypes.NETWORK_ERROR) this.#checkEdge();
     });

@@ -10,6 +10,7 @@ import { TrackBuffer } from './track_buffer.js';
 // No later bundle has audio from this long before the current frame.
 const MAX_AUDIO_LAG_S = 0.06;
 const BACK_BUFFER_S = 10;
+const SEEKABLE_MARGIN_S = 1;
 // At any rate but 1, Firefox plays sound this much before its picture.
 const AUDIO_DELAY_S = IS_FIREFOX ? 0.02 : 0;
 
@@ -98,6 +99,9 @@ export class MediaWriter {
       if (this.#mediaSource.sourceBuffers.length === 0) {
         for (const track of tracks) track.createSourceBuffer(this.#mediaSource, () => this.#flushTracks());
       }
+      // A seek is clamped to the seekable range. That would otherwise end with the buffer, before the decode-only frames.
+      const { replayTime } = this;
+      if (replayTime) this.#mediaSource.setLiveSeekableRange(replayTime, Math.max(replayTime, this.audioEnd) + SEEKABLE_MARGIN_S);
       for (const track of tracks) track.startNextOperation();
       if (this.#isEnded && tracks.every(({ isIdle }) => isIdle)) this.#mediaSource.endOfStream();
     } catch (error) {

@@ -1,6 +1,6 @@
 // Keeps a video element at the position that a DelayController asks for, through seeks and its playback rate.
 
-import { IS_FIREFOX } from './source.js';
+import { IS_FIREFOX, MIN_SEEK_DISTANCE_S } from './source.js';
 
 /** @import { DelayController } from './delay_controller.js' */
 
@@ -27,6 +27,7 @@ export class PlaybackSteering {
   #video;
   #controller;
   #onStallChange;
+  #minPosition;
   /** While `filling`, a picture waits for the live position. @type {'loading' | 'filling' | 'playing'} */
   #phase = 'loading';
   #holdTimer = 0;
@@ -35,8 +36,12 @@ export class PlaybackSteering {
   #startSeekCount = 0;
   #listening = new AbortController();
 
-  /** @param {HTMLVideoElement} video @param {DelayController} controller @param {() => void} [onStallChange] */
-  constructor(video, controller, onStallChange) {
+  /**
+   * @param {HTMLVideoElement} video @param {DelayController} controller @param {() => void} [onStallChange]
+   * @param {number} minPosition Playback starts no earlier.
+   */
+  constructor(video, controller, onStallChange, minPosition = 0) {
+    this.#minPosition = minPosition;
     this.#onStallChange = onStallChange;
     this.#video = video;
     this.#controller = controller;
@@ -63,14 +68,15 @@ export class PlaybackSteering {
     if (buffered.length === 0 || (isBacklog && this.#phase === 'loading')) return;
     const targetPosition = this.#controller.getTargetPosition(now);
     const lastIndex = buffered.length - 1;
+    if (buffered.end(lastIndex) <= this.#minPosition) return;
     const lastStart = buffered.start(lastIndex);
     const isAtHole = currentTime < lastStart && (lastIndex === 0 || video.readyState < video.HAVE_FUTURE_DATA ||
       currentTime > buffered.end(lastIndex - 1) + MAX_STALL_DISTANCE_S);
     if (this.#phase === 'loading' || isAtHole) {
       const position = Math.min(targetPosition + SEEK_DURATION_S, buffered.end(lastIndex) - POSITION_ROUNDING_S);
-      const startPosition = Math.max(position, lastStart + POSITION_ROUNDING_S);
+      const startPosition = Math.max(position, lastStart + POSITION_ROUNDING_S, this.#minPosition);
       // On a slow link, the element may have played past that during the first backlog.
-      if (startPosition > currentTime) video.currentTime = startPosition;
+      if (currentTime < lastStart || startPosition > currentTime + MIN_SEEK_DISTANCE_S) video.currentTime = startPosition;
       this.#phase = 'filling';
     }
     if (this.#phase === 'filling' && targetPosition < video.currentTime) return this.#holdPlayback();

@@ -2,25 +2,32 @@
 // every browser decode frames without showing them. So when playback reaches a replay, it seeks to the frame after it.
 
 /**
- * @typedef {object} ReplayQueue
+ * @typedef {object} ReplayQueue Keeps a replay out of the element's buffer until it is released.
  * @property {number | undefined} replayTime The time of the frame after the first pending replay.
  * @property {() => void} releaseReplay
  */
 
 const POLL_INTERVAL_MS = 5;
+// Firefox can stop shortly before the end of its buffer while it reports HAVE_FUTURE_DATA. Polls are counted instead of
+// time, because the position is stale after the page has been busy.
+const MAX_STALLED_POLL_COUNT = 25;
+// Less than a frame, so that the last picture before a replay is shown.
+const LEAD_TIME_S = 0.02;
 const POSITION_ROUNDING_S = 0.001;
 
 export class ReplayGate {
   #video;
   #queue;
-  #leadTime;
+  #minPosition;
   #timer = 0;
+  #polledPosition = NaN;
+  #stalledPollCount = 0;
 
-  /** @param {HTMLVideoElement} video @param {ReplayQueue} queue @param {number} leadTime How early it seeks, in seconds. */
-  constructor(video, queue, leadTime) {
+  /** @param {HTMLVideoElement} video @param {ReplayQueue} queue @param {number} minPosition It never seeks before this. */
+  constructor(video, queue, minPosition = 0) {
     this.#video = video;
     this.#queue = queue;
-    this.#leadTime = leadTime;
+    this.#minPosition = minPosition;
   }
 
   /** Repeats itself while a replay is pending. */
@@ -30,9 +37,12 @@ export class ReplayGate {
     const time = this.#queue.replayTime;
     if (time === undefined) return;
     this.#timer = setTimeout(() => this.checkPosition(), POLL_INTERVAL_MS);
-    const canAdvance = video.readyState > video.HAVE_CURRENT_DATA;
-    if (canAdvance && video.currentTime < time - this.#leadTime) return;
-    video.currentTime = Math.max(video.currentTime, time + POSITION_ROUNDING_S);
+    const isStalled = video.currentTime === this.#polledPosition && video.playbackRate > 0 && !video.paused;
+    this.#stalledPollCount = isStalled ? this.#stalledPollCount + 1 : 0;
+    this.#polledPosition = video.currentTime;
+    const canAdvance = video.readyState > video.HAVE_CURRENT_DATA && this.#stalledPollCount < MAX_STALLED_POLL_COUNT;
+    if (canAdvance && video.currentTime < time - LEAD_TIME_S) return;
+    if (time >= this.#minPosition) video.currentTime = Math.max(video.currentTime, time + POSITION_ROUNDING_S);
     this.#queue.releaseReplay();
   }
 

@@ -38,6 +38,8 @@
 
 export const RETRY_DELAY_MS = 1000;
 export const IS_FIREFOX = /Gecko\//.test(globalThis.navigator?.userAgent);
+// Firefox reports its position up to 40 ms late, so a shorter seek during playback can return to an earlier frame.
+export const MIN_SEEK_DISTANCE_S = 0.08;
 
 /** iPhones have only the managed one. @type {typeof MediaSource | undefined} */
 export const MediaSourceClass = globalThis.MediaSource ?? Reflect.get(globalThis, 'ManagedMediaSource');

@@ -1,7 +1,8 @@
 // Delivers each bundle of a channel once and in order, from whichever edge has it. It knows nothing of media.
 //
 // A second connection starts at the cursor when the current one is silent, advises a switch or has another language.
-// Both deliver until the new one has caught up, so a slow start never interrupts the stream.
+// Both deliver until the new one has caught up, so a slow start never interrupts the stream. A slow link cannot carry
+// both, so there the connection of another language replaces the current one.
 //
 // If no edge is reachable, it searches for one over HTTP. Far behind, it continues at the live position instead of its cursor.
 
@@ -32,6 +33,8 @@ const REDIRECT_AFTER_FAILURE = 254;
 const REDIRECT_DECLINED = 255;
 // Playback would seek over most of a longer backlog.
 const MAX_BACKLOG_MS = 3000;
+// Lets a slow link deliver the backlog of one handshake before the next.
+const MIN_REPLACEMENT_AGE_MS = 2000;
 const MIN_BACKOFF_MS = 20;
 // TCP, TLS and the upgrade.
 const HANDSHAKE_ROUND_TRIP_COUNT = 3;
@@ -62,6 +65,7 @@ export class StreamClient {
   #decoderRendition = Rendition.best;
   #isCurrentSilent = false;
   #isSwitchAdvised = false;
+  #isReplacementPending = false;
   /** An edge has answered that it has no stream to play. */
   #isWaitingForStream = false;
   #edges;
@@ -95,6 +99,10 @@ export class StreamClient {
     return this.#current?.address;
   }
 
+  get incarnation() {
+    return this.#cursor?.incarnation;
+  }
+
   /** `handshakeMs` without the time that a slow link needs for the handshake's bytes. */
   get handshakeLatencyMs() {
     const roundTripMs = this.#current?.roundTripMs ?? 0;
@@ -112,7 +120,7 @@ export class StreamClient {
     this.#language = language;
     if (!this.#current) return;
     this.#closeConnections(this.#current);
-    if (this.#needsConnection()) this.#openConnection(this.#current.address, REDIRECT_DECLINED);
+    if (this.#needsConnection()) this.#switchLanguage(this.#current);
   }
 
   close() {
@@ -290,6 +298,9 @@ export class StreamClient {
   #handleContact() {
     this.#contactTime = performance.now();
     this.#isCurrentSilent = false;
+    if (this.#isReplacementPending && this.#current && this.#contactTime - this.#current.startTime >= MIN_REPLACEMENT_AGE_MS) {
+      this.#replaceConnection(this.#current);
+    }
     if (this.#needsConnection()) return;
     this.#closeConnections(this.#current);
     this.#retryCount = 0;
@@ -299,9 +310,24 @@ export class StreamClient {
   #promoteConnection(connection) {
     this.#closeConnections(connection);
     this.#current = connection;
-    this.#isCurrentSilent = this.#isSwitchAdvised = false;
+    this.#isCurrentSilent = this.#isSwitchAdvised = this.#isReplacementPending = false;
     // The language has changed since the request.
-    if (this.#needsConnection()) this.#openConnection(connection.address, REDIRECT_DECLINED);
+    if (this.#needsConnection()) this.#switchLanguage(connection);
+  }
+
+  /** @param {EdgeConnection} connection The current one. */
+  #switchLanguage(connection) {
+    this.#isReplacementPending = this.rendition !== Rendition.best && !this.#isCurrentSilent && !this.#isSwitchAdvised;
+    if (!this.#isReplacementPending) this.#openConnection(connection.address, REDIRECT_DECLINED);
+  }
+
+  /** @param {EdgeConnection} connection The current one, which is kept if its token would not get another. */
+  async #replaceConnection(connection) {
+    this.#isReplacementPending = false;
+    const hasAccess = await this.#edges.checkAccess(connection.address);
+    if (connection !== this.#current || connection.language === this.#language) return;
+    this.#closeConnections(hasAccess ? null : connection);
+    this.#openConnection(connection.address, REDIRECT_DECLINED);
   }
 
   /** @param {EdgeConnection} connection @param {Refusal} refusal @param {number} redirectCount Of the request. */

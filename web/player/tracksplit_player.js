@@ -1,6 +1,7 @@
 // Plays a channel in a <video> element. docs/integrating/player.md describes the interface.
 
 import { EdgeList } from './edge_list.js';
+import { FramePositions } from './frame_positions.js';
 import { FrameSource } from './frame_source.js';
 import { HlsPosition } from './hls_continuity.js';
 import { HlsSource } from './hls_source.js';
@@ -8,7 +9,7 @@ import { MediaSourceClass } from './source.js';
 import { watchForStop } from './stop_watcher.js';
 
 /**
- * @import { Language, Mark, Problem, Settings, Source } from './source.js'
+ * @import { Language, Mark, Problem, Settings, Source, SourceListener } from './source.js'
  * @typedef {'connecting' | 'live' | 'buffering' | 'paused'} PlaybackState
  */
 
@@ -26,6 +27,7 @@ export class TracksplitPlayer extends EventTarget {
   /** @type {Settings} */
   #settings;
   #edges;
+  #framePositions = new FramePositions();
   #hlsPosition = new HlsPosition();
   /** @type {Source | null} */
   #source = null;
@@ -108,13 +110,16 @@ export class TracksplitPlayer extends EventTarget {
     this.#problem = isSupported ? null : 'unsupported';
     this.#setPlaybackState('connecting');
     if (!isSupported) return;
-    const SourceClass = MediaSourceClass && this.#settings.transport !== 'hls' ? FrameSource : HlsSource;
-    this.#source = new SourceClass(this.#video, this.#settings, this.#edges, {
+    /** @type {SourceListener} */
+    const listener = {
       onAttach: () => this.#startPlayback(),
       onProblem: (problem) => this.#handleProblem(problem),
       onChange: () => this.#reportChange(),
       onRestart: () => this.playLive(),
-    }, this.#hlsPosition);
+    };
+    this.#source = MediaSourceClass && this.#settings.transport !== 'hls'
+      ? new FrameSource(this.#video, this.#settings, this.#edges, listener, this.#framePositions)
+      : new HlsSource(this.#video, this.#settings, this.#edges, listener, this.#hlsPosition);
   }
 
   destroy() {
