@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/peer/channel_rank.h"
 #include "roles/coordinator/admission/admission.h"
 #include "roles/coordinator/placement/placement.h"
 
@@ -63,7 +64,7 @@ DiskSpaceShedder::Actions DiskSpaceShedder::plan_actions() {
     // Everything that can expire has expired, so the estimate is too low, as with a long keyframe interval.
     limits[merger] = std::min(limits[merger], needed_sizes[merger] / 2);
   }
-  end_newest_channels(limits, actions);
+  end_lowest_channels(limits, actions);
   return actions;
 }
 
@@ -102,12 +103,12 @@ void DiskSpaceShedder::expire_ended_channels(const Sizes& limits, const Sizes& n
   }
 }
 
-void DiskSpaceShedder::end_newest_channels(const Sizes& limits, Actions& actions) const {
+void DiskSpaceShedder::end_lowest_channels(const Sizes& limits, Actions& actions) const {
   std::vector<const ChannelEntry*> channels;
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
     if (channel.state == ChannelState::live) channels.push_back(&channel);
   }
-  std::ranges::sort(channels, {}, &ChannelEntry::timeline_start);
+  std::ranges::sort(channels, {}, [](const ChannelEntry* channel) { return get_channel_rank(*channel); });
   Sizes kept_sizes;
   for (const ChannelEntry* channel : channels) {
     const int64_t size = compute_min_size(*channel);
@@ -121,7 +122,7 @@ void DiskSpaceShedder::end_newest_channels(const Sizes& limits, Actions& actions
       continue;
     }
     actions.ended_channels[channel->id] = fmt::format(
-        "the cluster has lost capacity and ends its newest channels: the disk of node {:?} is full",
+        "the cluster has lost capacity and ends its lowest channels: the disk of node {:?} is full",
         state_.get_view().find_node(*std::ranges::find_if(channel->replicas, lacks_space))->name);
   }
 }

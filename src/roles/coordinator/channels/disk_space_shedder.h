@@ -5,8 +5,8 @@
 namespace tracksplit {
 
 /// Frees space on disks that cannot hold even the last seconds of their channels. A replica expires those
-/// only after it has appended newer ones, so such a log would stay full. The newest channels end, and ended
-/// channels expire early.
+/// only after it has appended newer ones, so such a log would stay full. The lowest-ranked channels end, and
+/// ended channels expire early.
 class DiskSpaceShedder {
  public:
   struct Actions {
@@ -27,7 +27,7 @@ class DiskSpaceShedder {
   /// Returns DiskLoad::max_size of the mergers that are full or cannot hold their reservations.
   Sizes list_small_disks() const;
   void expire_ended_channels(const Sizes& limits, const Sizes& needed_sizes, Actions& actions);
-  void end_newest_channels(const Sizes& limits, Actions& actions) const;
+  void end_lowest_channels(const Sizes& limits, Actions& actions) const;
 
   ClusterState& state_;
   /// Since when each merger has been full without an ended channel whose removal will free space.
