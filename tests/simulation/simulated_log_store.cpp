@@ -203,7 +203,8 @@ DiskLoad SimulatedLogStore::measure_load() {
           .is_congested = is_congested(),
           .capacity = options_.capacity / 8 * 7,
           .lacks_bandwidth = lacks_bandwidth(),
-          .is_full = is_congested()};
+          .is_full = is_congested(),
+          .throughput = bandwidth_estimator_.estimate_throughput(runtime_.now())};
 }
 
 void SimulatedLogStore::advance_sync() {
@@ -212,6 +213,7 @@ void SimulatedLogStore::advance_sync() {
     min_sync_time_ = std::min(min_sync_time_.value_or(last_sync_time_), last_sync_time_);
     if (bandwidth_detector_.add_commit(syncing_size_, planned_sync_time_) && syncing_size_ > 0)
       bandwidth_shortage_end_time_ = runtime_.now() + bandwidth_shortage_duration;
+    if (syncing_size_ > 0) bandwidth_estimator_.add_commit(runtime_.now(), syncing_size_, planned_sync_time_);
   }
   sync_start_time_ = runtime_.now();
   persist_writes(syncing_count_);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "adapters/storage/bandwidth_detector.h"
+#include "adapters/storage/bandwidth_estimator.h"
 #include "base/net/runtime.h"
 #include "channel/replication/log_store.h"
 #include "simulation/random.h"
@@ -139,6 +140,7 @@ class SimulatedLogStore final : public LogStore {
   size_t syncing_count_ = 0;
   size_t syncing_size_ = 0;
   storage::BandwidthDetector bandwidth_detector_;
+  storage::BandwidthEstimator bandwidth_estimator_;
   Instant bandwidth_shortage_end_time_;
   Instant sync_start_time_;
   Duration planned_sync_time_{};

@@ -75,6 +75,11 @@ Duration BatchWriter::measure_sync_delay() {
   return std::max(running_time, last_commit_time_.load());
 }
 
+DiskThroughput BatchWriter::estimate_throughput() {
+  const std::lock_guard lock(mutex_);
+  return bandwidth_estimator_.estimate_throughput(read_clock());
+}
+
 uint8_t* BatchWriter::reserve_record(size_t size) {
   if (is_segment_closed_ || pending_batches_.empty() ||
       pending_batches_.back().size + size > pending_batches_.back().max_size) {
@@ -202,8 +207,13 @@ bool BatchWriter::commit_batches(std::span<Batch> batches, bool is_last_of_round
 
   const Duration commit_time = end_time - start_time;
   last_commit_time_ = commit_time;
-  if (bandwidth_detector_.add_commit(end_address - batches.front().address, end_time - write_start_time))
+  const size_t commit_size = end_address - batches.front().address;
+  if (bandwidth_detector_.add_commit(commit_size, end_time - write_start_time))
     bandwidth_shortage_end_time_ = end_time + bandwidth_shortage_duration;
+  {
+    const std::lock_guard lock(mutex_);
+    bandwidth_estimator_.add_commit(end_time, commit_size, end_time - write_start_time);
+  }
   if (commit_time < min_commit_time_.load()) min_commit_time_ = commit_time;
   commit_start_time_ = Instant::max();
   commit_time_us_ += commit_time.count();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "adapters/storage/bandwidth_detector.h"
+#include "adapters/storage/bandwidth_estimator.h"
 #include "adapters/storage/segment_pool.h"
 
 namespace tracksplit::storage {
@@ -40,6 +41,7 @@ class BatchWriter {
   /// Returns the duration of the shortest commit since the previous call, so that a burst of writes does not
   /// make the disk look slow. Without one, that of the latest commit or the one in progress.
   Duration measure_sync_delay();
+  DiskThroughput estimate_throughput();
   /// The shortage does not expire during a commit, which on such a disk can take seconds.
   bool lacks_bandwidth(Instant now) const {
     return std::min(now, commit_start_time_.load()) < bandwidth_shortage_end_time_.load();
@@ -89,6 +91,7 @@ class BatchWriter {
   std::vector<AlignedBuffer> free_buffers_;
   Instant last_start_time_;
   Instant expedited_end_time_;
+  BandwidthEstimator bandwidth_estimator_;
   /// The commit thread waits without a timeout.
   bool is_idle_ = false;
   bool is_stopping_ = false;

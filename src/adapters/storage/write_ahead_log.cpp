@@ -204,7 +204,8 @@ DiskLoad WriteAheadLog::measure_load() {
           .capacity = policy_.compute_capacity(spare_count),
           .lacks_bandwidth = lacks_bandwidth(),
           .max_size = policy_.compute_max_size(spare_count),
-          .is_full = ReclamationPolicy::is_full(spare_count)};
+          .is_full = ReclamationPolicy::is_full(spare_count),
+          .throughput = writer_.estimate_throughput()};
 }
 
 WriteAheadLogStatistics WriteAheadLog::get_statistics() const {

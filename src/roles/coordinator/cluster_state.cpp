@@ -6,6 +6,7 @@
 #include "adapters/stage/media_stage_configs.h"
 #include "base/core/channel_settings.h"
 #include "base/core/check.h"
+#include "roles/coordinator/admission/merger_bandwidth.h"
 #include "roles/coordinator/metadata/unverified_edits.h"
 
 namespace tracksplit {
@@ -95,8 +96,9 @@ int64_t ClusterState::count_channels(const NodeEntry& node) const {
 
 int64_t ClusterState::count_allowed_starts(const NodeEntry& node) const {
   const NodeStatus& status = get_status(node.id);
-  return std::max<int64_t>(
-      status.signal.count_allowed_starts(count_channels(node)) - status.usage.starting_count, 0);
+  const int64_t count =
+      status.signal.count_allowed_starts(count_channels(node), compute_disk_start_window(status));
+  return std::max<int64_t>(count - status.usage.starting_count, 0);
 }
 
 void ClusterState::count_start(NodeId node) {

@@ -285,6 +285,71 @@ TEST_F(OverloadTest, ReplicasLeaveSlowAndFullDisksButNotAfterABurstOfWrites) {
   EXPECT_EQ(count_replicas(*mergers_[2]), 0);
 }
 
+class BandwidthShareTest : public OverloadTest {
+ protected:
+  /// Returns the bandwidth of `count` replicas.
+  uint64_t compute_kbps(uint64_t count) {
+    return count * compute_replica_demand(get_view().get_channels().begin()->second.config.value()).kbps;
+  }
+
+  void set_throughput(uint64_t carried_count, uint64_t written_count) {
+    for (TestNode* merger : mergers_)
+      merger->load.disk.throughput = {compute_kbps(carried_count), compute_kbps(written_count)};
+    simulation_.run_for(500ms);
+  }
+};
+
+TEST_F(BandwidthShareTest, NewChannelsLeaveRoomForTheRepairOfAMerger) {
+  start_loaded_cluster(4, 1);
+  const uint64_t max_kbps = compute_kbps(21);
+  for (TestNode* merger : mergers_) {
+    kill_node(*merger);
+    merger->entry.max_kbps = max_kbps;
+    start_node(*merger);
+    wait_for_nodes();
+  }
+  const std::vector<Error> errors = open_channels(40);
+  ASSERT_FALSE(errors.empty());
+  EXPECT_THAT(errors.front().message, HasSubstr("merger bandwidth"));
+  for (const TestNode* merger : mergers_) EXPECT_LE(count_replicas(*merger), 14);
+  kill_node(*mergers_[1]);
+  simulation_.run_for(30s);
+  EXPECT_EQ(count_replicas(*mergers_[1]), 0);
+}
+
+TEST_F(BandwidthShareTest, BurstStopsAtTheShareOfTheMeasuredDiskBandwidth) {
+  start_loaded_cluster(3, 8);
+  set_throughput(21, 8);
+  const std::vector<Error> errors = open_channels(20);
+  EXPECT_EQ(list_live_channels().size(), 14);
+  ASSERT_FALSE(errors.empty());
+  EXPECT_THAT(errors.front().message, HasSubstr("merger disk bandwidth"));
+}
+
+TEST_F(BandwidthShareTest, ReportsWithoutAnEstimateAdmitNoBurst) {
+  start_loaded_cluster(3, 8);
+  set_throughput(12, 8);
+  simulation_.run_for(5s);
+  set_throughput(0, 0);
+  EXPECT_EQ(open_channels(20).size(), 20);
+}
+
+TEST_F(BandwidthShareTest, BriefLowEstimatePostponesAStartWithoutRefusingIt) {
+  start_loaded_cluster(3, 8);
+  set_throughput(9, 8);
+  timer.emplace(ingest_->host, 2s,
+                [this] { mergers_[0]->load = mergers_[1]->load = mergers_[2]->load = {}; });
+  start_channel("news");
+  EXPECT_EQ(mergers_[0]->load.disk.throughput, DiskThroughput{});
+}
+
+TEST_F(BandwidthShareTest, EstimateOfALightlyLoadedDiskRefusesNothing) {
+  start_loaded_cluster(3, 8);
+  set_throughput(8, 1);
+  simulation_.run_for(5s);
+  EXPECT_TRUE(open_channels(4).empty());
+}
+
 /// A channel needs about 4.7 MB on a disk that is low on space.
 class DiskSpaceTest : public OverloadTest {
  protected:
@@ -320,6 +385,16 @@ TEST_F(DiskSpaceTest, NewestChannelsEndAndExpireEarlyWhenTwoDisksCannotHoldAll) 
   simulation_.run_for(2s);
   EXPECT_EQ(get_view().get_channels().size(), channels.size());
   EXPECT_EQ(list_live_channels(), channels);
+}
+
+TEST_F(DiskSpaceTest, ChannelWithAHigherPriorityOutlivesOlderOnes) {
+  start_loaded_cluster(3, 19);
+  const ChannelId newest = start_channel("news");
+  execute_request({.action = AdminAction::set_priority, .name = "news", .priority = 1});
+  set_disks(3, {.capacity = 0, .max_size = 50'000'000});
+  simulation_.run_for(1s);
+  EXPECT_EQ(get_entry(newest).state, ChannelState::live);
+  EXPECT_THAT(get_entry(ChannelId{19}).shed_reason, HasSubstr("is full"));
 }
 
 TEST_F(DiskSpaceTest, LogsThatStayFullEndChannelsUntilTheyRecover) {

@@ -71,6 +71,11 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
   const auto interval_count = std::clamp<int64_t>(interval / load_report_interval, 1, 3);
   cpu_.add_level(classify_cpu(role, load, max_delay), interval_count);
   disk_.add_level(classify_disk(load.disk, sync_delay, channel_count), interval_count);
+  const int64_t loaded_count = is_disk_loaded(load.disk.throughput) ? interval_count : -interval_count;
+  disk_loaded_time_ =
+      std::clamp(disk_loaded_time_ + loaded_count * load_report_interval, 0us, overload_window * 3 / 2);
+  if (load.disk.throughput.bandwidth_kbps != 0 || disk_loaded_time_ == 0us)
+    disk_throughput_ = load.disk.throughput;
   is_severely_overloaded_ = load.disk.is_congested || sync_delay >= stalled_sync_delay;
   for (const ResourceLoad* resource : {&cpu_, &disk_})
     is_severely_overloaded_ |= resource->get_level() == severe && resource->get_confirmed_level() >= high;
@@ -87,13 +92,13 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
   start_counts_ = {0, start_counts_[0], start_counts_[1]};
 }
 
-int64_t LoadSignal::count_allowed_starts(int64_t channel_count) const {
+int64_t LoadSignal::count_allowed_starts(int64_t channel_count, int64_t disk_window) const {
   if (is_overloaded()) return 0;
   const int64_t unmeasured_count = std::accumulate(start_counts_.begin(), start_counts_.end(), int64_t{0});
   const int64_t measured_count = std::max<int64_t>(channel_count - unmeasured_count, 0);
   const auto window = static_cast<double>(std::max(initial_start_count_ - measured_count, measured_count));
   const auto scaled_window = static_cast<int64_t>(std::ceil(window * headroom_ * headroom_));
-  return std::max<int64_t>(std::min(scaled_window, max_window_) - unmeasured_count, 0);
+  return std::max<int64_t>(std::min({scaled_window, max_window_, disk_window}) - unmeasured_count, 0);
 }
 
 }  // namespace tracksplit

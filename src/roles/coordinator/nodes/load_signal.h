@@ -22,6 +22,11 @@ inline bool lacks_throughput(const NodeLoad& load) {
   return load.is_starved || load.disk.lacks_bandwidth || load.has_cutoff;
 }
 
+/// Whether the disk writes enough for the estimate of its bandwidth to refuse channels.
+inline bool is_disk_loaded(const DiskThroughput& throughput) {
+  return throughput.bandwidth_kbps != 0 && throughput.write_kbps >= throughput.bandwidth_kbps / 3;
+}
+
 /// The recent levels of a node's CPU or disk.
 class ResourceLoad {
  public:
@@ -68,14 +73,21 @@ class LoadSignal {
   bool was_recently_high() const { return cpu_.was_recently_high() || disk_.was_recently_high(); }
   /// The node's channels would be late before its overload has lasted for 3 s.
   bool is_severely_overloaded() const { return is_severely_overloaded_; }
+  /// The latest estimate. It outlasts a few reports without one, which would admit all waiting starts.
+  const DiskThroughput& get_disk_throughput() const { return disk_throughput_; }
+  /// is_disk_loaded has held for overload_window longer than it has not.
+  bool is_disk_bandwidth_confirmed() const { return disk_loaded_time_ >= overload_window; }
   /// Returns how many channels the node can get before it has measured those that it has. It may double its
-  /// `channel_count` while nothing waits, and fewer the longer its events wait.
-  int64_t count_allowed_starts(int64_t channel_count) const;
+  /// `channel_count` while nothing waits, and fewer the longer its events wait. At most `disk_window` are
+  /// unmeasured.
+  int64_t count_allowed_starts(int64_t channel_count, int64_t disk_window = INT64_MAX) const;
 
  private:
   ResourceLoad cpu_;
   ResourceLoad disk_;
   bool is_severely_overloaded_ = false;
+  DiskThroughput disk_throughput_;
+  Duration disk_loaded_time_{};
   /// Limits the starts whose load the reports do not show yet.
   int64_t max_window_ = INT64_MAX;
   int64_t initial_start_count_ = max_initial_start_count;

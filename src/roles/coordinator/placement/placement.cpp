@@ -6,6 +6,7 @@
 
 #include "base/core/timing.h"
 #include "roles/coordinator/admission/admission.h"
+#include "roles/coordinator/admission/merger_bandwidth.h"
 #include "roles/coordinator/channels/quorum_loss.h"
 #include "roles/coordinator/placement/connectivity.h"
 
@@ -70,7 +71,7 @@ int compute_peer_set_cost(const ClusterState& state, const Candidate& candidate,
   return cost;
 }
 
-/// Chooses the candidate that joins `members`: by links, machine, recent evacuation and zone, then pacing,
+/// Chooses the candidate that joins `members`: by links, machine, overload and zone, then pacing,
 /// then balance within a slack, then locality.
 const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>& candidates,
                                const std::vector<NodeId>& members, int64_t weight) {
@@ -82,7 +83,8 @@ const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>
     return std::tuple(
         has_broken_link(state, id, members), status.is_partitioned,
         shares_machine(state, members, NodeId::none, *candidate.node), is_likely_overloaded(state, status),
-        has_avoided_member && candidate.node->is_avoided, candidate.incoming_count / max_zone_incoming_count,
+        compute_excess_disk_percent(status), has_avoided_member && candidate.node->is_avoided,
+        candidate.incoming_count / max_zone_incoming_count,
         count_members_in_zone(state, members, NodeId::none, candidate.node->zone), status.load.is_cut_off,
         has_failed_start(state, id), candidate.incoming_count / incoming_batch_size, candidate.delays_start);
   });
@@ -107,8 +109,9 @@ NodeId choose_leader(const ClusterState& state, const std::vector<Candidate>& ca
       leader_weight -= weight / 2 + leader_weight * zone_slack_percent / 100;
     const NodeId id = candidate.node->id;
     return std::tuple(is_poorly_connected(state, id), is_likely_overloaded(state, state.get_status(id)),
-                      candidate.node->is_avoided, has_failed_start(state, id), candidate.delays_start,
-                      leader_weight, candidate.usage->demand.weight);
+                      compute_excess_disk_percent(state.get_status(id)), candidate.node->is_avoided,
+                      has_failed_start(state, id), candidate.delays_start, leader_weight,
+                      candidate.usage->demand.weight);
   };
   return std::ranges::min(candidates, {}, get_rank).node->id;
 }
@@ -172,7 +175,9 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
     if (predecessor != nullptr && predecessor->state == ChannelState::live && predecessor->config &&
         contains_node(predecessor->replicas, id))
       released = compute_replica_demand(*predecessor->config);
-    if (const char* resource = find_exhausted_resource(state, node, demand, released)) {
+    const char* resource = find_exhausted_resource(state, node, demand, released);
+    if (resource == nullptr && predecessor == nullptr) resource = find_exhausted_share(state, node, demand);
+    if (resource != nullptr) {
       exhausted_resource = resource;
       if (predecessor != nullptr && can_shorten_retention(state, node, resource))
         fully_reserved.push_back({&node, &state.get_status(id).usage});

@@ -5,6 +5,7 @@
 #include "adapters/directory/orphans.h"
 #include "base/core/timing.h"
 #include "roles/coordinator/admission/admission.h"
+#include "roles/coordinator/admission/merger_bandwidth.h"
 #include "roles/coordinator/placement/connectivity.h"
 
 namespace tracksplit {
@@ -346,6 +347,7 @@ bool ReplicaMover::should_move(const ChannelEntry& channel, NodeId source, const
   if (target_conflict_count > source_conflict_count) return false;
   const ReplicaDemand demand = compute_replica_demand(*channel.config);
   if (find_exhausted_resource(state_, target, demand) != nullptr) return false;
+  if (find_exhausted_share(state_, target, demand) != nullptr) return false;
   if (target_conflict_count < source_conflict_count) return true;
   const int64_t source_weight = state_.get_status(source).usage.demand.weight;
   const int64_t excess = source_weight - state_.get_status(target.id).usage.demand.weight;

@@ -1,0 +1,59 @@
+#include "roles/coordinator/admission/merger_bandwidth.h"
+
+namespace tracksplit {
+namespace {
+
+/// Three mergers can then take over the replicas of a fourth.
+constexpr int64_t admitted_share_percent = 70;
+/// A publisher first sends what it has buffered while it waited for its start.
+constexpr int64_t start_backlog_factor = 2;
+
+int64_t compute_admitted_kbps(uint64_t kbps) {
+  return static_cast<int64_t>(std::min<uint64_t>(kbps, UINT32_MAX)) * admitted_share_percent / 100;
+}
+
+int64_t compute_mean_kbps(const MergerUsage& usage) {
+  return std::max<int64_t>(usage.demand.kbps / std::max<int64_t>(usage.live_count + usage.starting_count, 1),
+                           1);
+}
+
+}  // namespace
+
+const char* find_exhausted_share(const ClusterState& state, const NodeEntry& merger,
+                                 const ReplicaDemand& demand) {
+  const NodeStatus& status = state.get_status(merger.id);
+  // The first channel is exempt, so that a small merger can still run one.
+  if (status.usage.demand.kbps == 0) return nullptr;
+  const int64_t needed_kbps = status.usage.demand.kbps + demand.kbps;
+  if (merger.max_kbps != 0 && needed_kbps > compute_admitted_kbps(merger.max_kbps)) return "merger bandwidth";
+  if (status.signal.is_disk_bandwidth_confirmed() &&
+      needed_kbps > compute_admitted_kbps(status.signal.get_disk_throughput().bandwidth_kbps))
+    return "merger disk bandwidth";
+  return nullptr;
+}
+
+int64_t compute_excess_disk_percent(const NodeStatus& merger) {
+  const DiskThroughput& throughput = merger.signal.get_disk_throughput();
+  if (!is_disk_loaded(throughput)) return 0;
+  const uint64_t needed_kbps = merger.usage.demand.kbps + compute_mean_kbps(merger.usage);
+  const auto percent = static_cast<int64_t>(needed_kbps * 100 / throughput.bandwidth_kbps);
+  return std::max<int64_t>(percent - admitted_share_percent, 0);
+}
+
+int64_t compute_disk_start_window(const NodeStatus& merger) {
+  const DiskThroughput& throughput = merger.signal.get_disk_throughput();
+  const MergerUsage& usage = merger.usage;
+  if (throughput.bandwidth_kbps == 0 || usage.demand.kbps == 0) return INT64_MAX;
+  const int64_t mean_kbps = compute_mean_kbps(usage);
+  // The estimate of a lightly loaded disk may be too low, so unused reservations do not count against it.
+  const int64_t used_kbps =
+      is_disk_loaded(throughput) ? usage.demand.kbps : static_cast<int64_t>(throughput.write_kbps);
+  const int64_t free_kbps = compute_admitted_kbps(throughput.bandwidth_kbps) - used_kbps;
+  // Further such reports confirm the estimate, which refuses the start.
+  if (is_disk_loaded(merger.load.disk.throughput) && free_kbps < mean_kbps &&
+      !merger.signal.is_disk_bandwidth_confirmed())
+    return 0;
+  return std::max<int64_t>(free_kbps / (start_backlog_factor * mean_kbps), 1);
+}
+
+}  // namespace tracksplit
