@@ -130,7 +130,10 @@ NodeId OverloadControl::find_suspending_node(const ChannelEntry& channel,
                                              const std::vector<NodeId>& mergers) const {
   const auto is_suspending = [&](NodeId node) { return get_channel_rank(channel) >= get_cutoff(node); };
   if (is_suspending(directory_.get_self_id())) return directory_.get_self_id();
-  const auto merger = std::ranges::find_if(mergers, is_suspending);
+  // A suspension expires only while its node is overloaded.
+  auto merger =
+      std::ranges::find_if(mergers, [&](NodeId node) { return is_suspending(node) && is_overloaded(node); });
+  if (merger == mergers.end()) merger = std::ranges::find_if(mergers, is_suspending);
   return merger == mergers.end() ? NodeId::none : *merger;
 }
 

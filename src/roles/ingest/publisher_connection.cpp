@@ -137,6 +137,7 @@ void PublisherConnection::handle_message(PublishUnit&& message) {
 }
 
 bool PublisherConnection::resume_at(const Unit& unit) {
+  suspension_.record_arrival(unit.timestamp, context_.runtime.now());
   if (!suspension_.is_active()) return true;
   const bool can_start =
       unit.source == Source::video ? unit.has_flag(unit_flags::keyframe) : arrivals_.is_video_silent();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/core/timing.h"
 #include "protocol/stored/directory_entries.h"
 
@@ -24,8 +26,19 @@ class Suspension {
     is_active_ = true;
     suspended_time_ = duration;
     update_time_ = now;
-    // The publisher first resends its backlog, which would be late.
-    min_resume_time_ = now + default_timing.get_reply_timeout();
+  }
+  /// Call it for each unit. A new connection may start with a backlog of unknown age, whose units would be
+  /// late. It has ended when they no longer arrive faster than real time.
+  void record_arrival(SourceTime timestamp, Instant now) {
+    const Duration offset = now.time_since_epoch() - timestamp.time_since_epoch();
+    if (!first_arrival_time_) {
+      first_arrival_time_ = now;
+    } else if (offset > min_offset_ - backlog_interval / 2 ||
+               now - *first_arrival_time_ > max_suspension_time) {
+      return;
+    }
+    min_offset_ = offset;
+    min_resume_time_ = now + backlog_interval;
   }
   /// Ends the suspension if the cutoff allows it, and `lateness` leaves the unit time to be processed.
   bool try_resume(Duration lateness, Instant now) {
@@ -39,9 +52,15 @@ class Suspension {
   NodeId get_node() const { return node_; }
 
  private:
+  /// A backlog lasts while the timestamps gain half of this time on the clock within it.
+  static constexpr Duration backlog_interval = default_timing.get_reply_timeout();
+
   NodeId node_ = NodeId::none;
   bool is_active_ = false;
   Instant update_time_;
+  std::optional<Instant> first_arrival_time_;
+  /// Arrival time less timestamp, when that last fell by half of backlog_interval.
+  Duration min_offset_{};
   Instant min_resume_time_;
   Duration suspended_time_{};
 };

@@ -120,6 +120,38 @@ TEST_F(InputPacingTest, ChannelEndsWithAReasonAfterTenSecondsOfSuspension) {
   EXPECT_FALSE(errors.contains(0));
 }
 
+TEST_F(InputPacingTest, SuspensionExpiresWhileAnyOfItsMergersIsOverloaded) {
+  mergers[1]->announce_lag({.is_lagging = true});
+  mergers[2]->announce_lag({.is_lagging = true});
+  run_merger(200, 10s);
+  ASSERT_THAT(suspended_indexes, Contains(5));
+  mergers[0]->announce_lag({});
+  mergers[0]->queue_acknowledgements();
+  run_merger(200, 4s);
+  EXPECT_TRUE(errors.contains(5));
+}
+
+TEST_F(InputPacingTest, SuspendedChannelDoesNotResumeInsideTheBacklogOfANewConnection) {
+  run_merger(200, 5s);
+  Publisher publisher(client_host, {.addresses = {addresses[0]}, .channel = make_request("new")}, {});
+  simulation.run_for(100ms);
+  const ChannelId channel{channel_count + 1};
+  state.channels.at(channel).timeline_start = channel;
+  simulation.run_for(200ms);
+  mergers[0]->announce_lag({});
+  // A backlog of 14 s arrives at three times real time, and so ends at 21 s.
+  for (uint64_t sequence = 0; sequence < 1200; ++sequence) {
+    for (const Source source : all_sources) {
+      Unit unit = make_unit(source, sequence);
+      if (source == Source::video) unit.flags = sequence % 50 == 0 ? unit_flags::keyframe : 0;
+      ASSERT_TRUE(publisher.publish(unit));
+    }
+    simulation.run_for(sequence < 1050 ? 6667us : 20ms);
+  }
+  ASSERT_THAT(state.logs[channel].units, Not(IsEmpty()));
+  EXPECT_GE(state.logs[channel].units.front().sequence, 1000);
+}
+
 TEST_F(InputPacingTest, LowestChannelsEndAtOnceWhileAMergerCannotLogSuspensions) {
   state.nodes[get_merger_id(2)].protocol_version = 2;
   run_merger(200, 4s);
