@@ -16,6 +16,9 @@ constexpr Duration event_interval = 1s;
 constexpr Duration event_duration = 101ms;
 /// A stage repeats a picture for the last units before a gap, if their B-frames are missing.
 constexpr Duration max_reorder_delay = 67ms;
+/// Between the last frame and the last packet. An interruption thus excuses at most one event.
+constexpr Duration max_cut_distance = 500ms;
+static_assert(max_cut_distance + max_reorder_delay + 3 * max_skew < event_interval);
 /// The frames that HLS replays for a new viewer are shorter.
 constexpr Duration min_visible_duration = 1ms;
 
@@ -76,6 +79,7 @@ std::vector<SourceTime> find_cut_events(const ClipAnalysis& analysis,
   if (analysis.beep_times.empty()) return event_times;
   for (const Interruption& interruption : interruptions) {
     const auto [video_time, audio_time] = interruption.last_times;
+    EXPECT_LE(abs(video_time - audio_time), max_cut_distance);
     const SourceTime start = std::min(video_time - max_reorder_delay, audio_time) - max_skew;
     const SourceTime end = std::max(video_time, audio_time + max_skew) + max_skew;
     for (SourceTime time = analysis.beep_times.front(); time <= end; time += event_interval) {
