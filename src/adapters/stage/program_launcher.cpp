@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -61,7 +62,18 @@ ProgramLauncher::ProgramLauncher(Runtime& runtime, Poller& poller,
 
 ProgramLauncher::~ProgramLauncher() {
   spare_programs_.clear();
-  for (const pid_t process_id : killed_process_ids_) waitpid(process_id, nullptr, 0);
+  while (!killed_process_ids_.empty()) {
+    for (const pid_t process_id : std::exchange(killed_process_ids_, {})) waitpid(process_id, nullptr, 0);
+    kill_orphans();
+  }
+  if (adopts_orphans_) prctl(PR_SET_CHILD_SUBREAPER, 0);
+}
+
+void ProgramLauncher::adopt_orphans() {
+  check_system_call(prctl(PR_SET_CHILD_SUBREAPER, 1), "prctl");
+  adopts_orphans_ = true;
+  // A shell may have started a logger, for example, before it executed this program.
+  for (const pid_t process_id : list_child_ids(getpid())) live_child_ids_.insert(process_id);
 }
 
 std::unique_ptr<StageProgram> ProgramLauncher::start_program(const std::string& kind) {
@@ -93,6 +105,7 @@ void ProgramLauncher::start_spare_programs() {
 std::unique_ptr<StageProgram> ProgramLauncher::start_executable(const std::filesystem::path& program) {
   auto [own_end, program_end] = create_program_sockets();
   const pid_t process_id = spawn_sandboxed(program, {}, program_end.get());
+  live_child_ids_.insert(process_id);
   cpu_meter_.add_process(process_id);
   return std::make_unique<StageProgram>(*this, process_id, std::move(own_end));
 }
@@ -129,14 +142,27 @@ std::filesystem::path ProgramLauncher::find_program(const std::string& kind) con
 void ProgramLauncher::kill_process(pid_t process_id) {
   kill_process_tree(process_id);
   cpu_meter_.remove_process(process_id);
-  killed_process_ids_.push_back(process_id);
+  live_child_ids_.erase(process_id);
+  killed_process_ids_.insert(process_id);
   if (!reap_timer_->is_running()) reap_timer_->start_at(runtime_.now() + reap_interval);
 }
 
 void ProgramLauncher::reap_processes() {
   std::erase_if(killed_process_ids_,
                 [](pid_t process_id) { return waitpid(process_id, nullptr, WNOHANG) != 0; });
+  kill_orphans();
   if (!killed_process_ids_.empty()) reap_timer_->start_at(runtime_.now() + reap_interval);
+}
+
+// A running program adopts its own orphans, so any other child of this process has outlived its program.
+void ProgramLauncher::kill_orphans() {
+  if (!adopts_orphans_) return;
+  for (const pid_t process_id : list_child_ids(getpid())) {
+    // The destructor would wait forever for a process of another user.
+    if (!live_child_ids_.contains(process_id) && kill(process_id, 0) == 0 &&
+        killed_process_ids_.insert(process_id).second)
+      kill_process_tree(process_id);
+  }
 }
 
 }  // namespace tracksplit

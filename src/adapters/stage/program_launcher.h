@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "adapters/stage/process_tree_meter.h"
@@ -48,6 +49,9 @@ class ProgramLauncher {
   ProgramLauncher& operator=(const ProgramLauncher&) = delete;
   ~ProgramLauncher();
 
+  /// From now on, the descendants of a program that has exited are killed too. Only for a process that starts
+  /// no other children, because those would be taken for such descendants.
+  void adopt_orphans();
   /// Throws std::invalid_argument if `kind` has no program, and std::system_error if that cannot start.
   std::unique_ptr<StageProgram> start_program(const std::string& kind);
   /// Keeps one program of `kind` started for start_program, so that a failover does not wait for its
@@ -67,12 +71,15 @@ class ProgramLauncher {
   void start_spare_programs();
   void kill_process(pid_t process_id);
   void reap_processes();
+  void kill_orphans();
 
   Runtime& runtime_;
   Poller& poller_;
   const std::vector<std::filesystem::path> directories_;
   ProcessTreeMeter cpu_meter_;
-  std::vector<pid_t> killed_process_ids_;
+  bool adopts_orphans_ = false;
+  std::set<pid_t> live_child_ids_;
+  std::set<pid_t> killed_process_ids_;
   std::unique_ptr<Timer> reap_timer_;
   /// By kind; null from its use until `spare_timer_` fires.
   std::map<std::string, std::unique_ptr<StageProgram>> spare_programs_;

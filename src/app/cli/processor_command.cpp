@@ -60,6 +60,7 @@ void run_processor(const ProcessorFlags& flags) {
                                                        flags.stage_directories.end());
   stage_directories.push_back(get_program_directory());
   ProgramLauncher launcher(loop, loop.get_poller(), std::move(stage_directories));
+  launcher.adopt_orphans();
   for (const PipelineConfig& pipeline : runner.get_config().policy.pipelines) {
     check_stage_parameters(launcher, pipeline, pool);
     if (pool == Source::video) keep_spare_programs(launcher, pipeline);

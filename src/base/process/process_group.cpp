@@ -28,17 +28,6 @@ void create_process_group() {
   fcntl(STDIN_FILENO, F_SETFL, O_ASYNC);
 }
 
-std::vector<pid_t> list_child_ids(pid_t process_id) {
-  std::vector<pid_t> ids;
-  std::error_code error;
-  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process_id), error), end;
-       thread != end; thread.increment(error)) {
-    std::ifstream children(thread->path() / "children");
-    for (pid_t id = 0; children >> id;) ids.push_back(id);
-  }
-  return ids;
-}
-
 Duration to_duration(timeval time) { return std::chrono::seconds(time.tv_sec) + Duration(time.tv_usec); }
 
 }  // namespace
@@ -115,6 +104,17 @@ ProcessUsage ProcessGroup::sample_usage() {
   total.cpu_time = std::max(total.cpu_time, usage_.cpu_time);
   total.peak_rss_bytes = std::max(total.peak_rss_bytes, usage_.peak_rss_bytes);
   return usage_ = total;
+}
+
+std::vector<pid_t> list_child_ids(pid_t process_id) {
+  std::vector<pid_t> ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process_id), error), end;
+       thread != end; thread.increment(error)) {
+    std::ifstream children(thread->path() / "children");
+    for (pid_t id = 0; children >> id;) ids.push_back(id);
+  }
+  return ids;
 }
 
 void kill_process_tree(pid_t process_id) {

@@ -49,6 +49,8 @@ class ProcessGroup {
   ProcessUsage usage_;
 };
 
+std::vector<pid_t> list_child_ids(pid_t process_id);
+
 /// Sends SIGKILL to a child process and to its descendants, whatever their process groups.
 void kill_process_tree(pid_t process_id);
 

@@ -129,7 +129,8 @@ pid_t spawn_sandboxed(const fs::path& program, std::vector<std::string> argument
   const SpawnOptions options{.arguments = std::move(arguments),
                              .standard_input = socket,
                              .standard_output = socket,
-                             .blocked_signals = {SIGTERM}};
+                             .blocked_signals = {SIGTERM},
+                             .prepare_child = [] { prctl(PR_SET_CHILD_SUBREAPER, 1); }};
   if (!is_sandbox_supported()) return spawn_process(options);
   // A Landlock restriction is permanent, and applies to the calling thread and its children. A temporary
   // thread therefore starts the program. Until that thread ends it shares the program's sandbox, and only the

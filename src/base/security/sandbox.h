@@ -19,7 +19,7 @@ bool is_sandbox_supported();
 
 /// Starts `program` with `socket` as its standard input and output and with SIGTERM blocked, so that it works
 /// on while its process group drains. Neither it nor its children can access hidden paths or the memory of
-/// other processes. Throws std::system_error.
+/// other processes. Its orphaned descendants become its children. Throws std::system_error.
 pid_t spawn_sandboxed(const std::filesystem::path& program, std::vector<std::string> arguments, int socket);
 
 }  // namespace tracksplit

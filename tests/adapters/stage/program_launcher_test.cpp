@@ -39,6 +39,21 @@ TEST(ProgramLauncher, KillsTheChildOfAProgramWithItsLease) {
   EXPECT_TRUE(harness.run_until(has_exited));
 }
 
+TEST(ProgramLauncher, KillsAndReapsADescendantWhoseParentHasExited) {
+  for (const char* behavior : {"start_daemon", "exit_before_child"}) {
+    SCOPED_TRACE(behavior);
+    StageHarness harness(TEST_PROGRAM_DIRECTORY,
+                         make_stage_offer("scripted", Source::audio, {{"behavior", behavior}}));
+    harness.get_launcher().adopt_orphans();
+    harness.stage->submit(Position{}, {});
+    ASSERT_TRUE(harness.wait_for_results(1));
+    const pid_t orphan_id = std::stoi(std::string(harness.results[0].payload.as_text()));
+    ASSERT_EQ(kill(orphan_id, 0), 0);
+    harness.stage.reset();
+    EXPECT_TRUE(harness.run_until([&] { return kill(orphan_id, 0) != 0; }));
+  }
+}
+
 TEST(ProgramLauncher, LeaseTakesTheSpareProgramUnlessThatHasExited) {
   const OfferLease offer = make_stage_offer("scripted", Source::audio, {{"behavior", "describe"}});
   StageHarness harness(TEST_PROGRAM_DIRECTORY, offer);
