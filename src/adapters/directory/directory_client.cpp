@@ -184,9 +184,14 @@ class DirectoryClient::Impl {
   }
 
   void send_registration() {
-    const auto merger_count = std::ranges::count_if(view_.get_nodes(), [](const auto& item) {
-      return item.second.role == Role::merger && item.second.state != NodeState::lost;
-    });
+    const auto is_merger = [](const NodeEntry& node) {
+      return node.role == Role::merger && node.state != NodeState::lost;
+    };
+    const auto merger_count =
+        view_.is_initialized()
+            ? std::ranges::count_if(view_.get_nodes(),
+                                    [&](const auto& item) { return is_merger(item.second); })
+            : std::ranges::count_if(cache_.get_loaded_view().nodes, is_merger);
     send(RegisterNode{self_, get_known_version(), view_.is_initialized(), has_configs_, start_time_,
                       cache_.get_loaded_view().version.number,
                       handlers_.get_highest_channel_id ? handlers_.get_highest_channel_id() : ChannelId::none,

@@ -123,10 +123,17 @@ void ActiveCoordinator::record_merger_contact(const RegisterNode& registration) 
   // A later registration may have its view from this coordinator.
   if (!contacted_mergers_.insert(registration.node.id).second) return;
   has_running_merger_ |= registration.has_configs;
+  if (registration.version.cluster_id == 0 && !was_store_verified_)
+    empty_mergers_.insert(registration.node.id);
   // If every merger has restarted, nothing shows whether the store is a backup that lacks the latest
   // channels.
   if (contacted_mergers_.size() == 1 && !has_running_merger_ && registry_.count_mergers() != 0)
     state_.skip_channel_ids();
+}
+
+bool ActiveCoordinator::is_store_verified() const {
+  return registry_.has_merger_majority() &&
+         (registry_.count_mergers(empty_mergers_) == 0 || registry_.has_merger_majority(empty_mergers_));
 }
 
 bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registration) {
@@ -134,9 +141,9 @@ bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registrati
   const ViewVersion committed = get_committed_view().get_version();
   const bool is_same_cluster = seen.cluster_id == committed.cluster_id;
   // Once most mergers have accepted the store, no single node replaces it.
-  const bool is_store_verified = !recovery_ && registry_.has_merger_majority();
+  const bool is_verified = !recovery_ && is_store_verified();
   const bool has_newer_stored_view =
-      is_same_cluster && registration.stored_view_number > committed.number && !is_store_verified;
+      is_same_cluster && registration.stored_view_number > committed.number && !is_verified;
   if (seen.cluster_id == 0 || (is_same_cluster && seen.number <= committed.number && !has_newer_stored_view))
     return true;
   if (get_committed_view().get_blocks().contains(make_superseded_cluster_block(seen.cluster_id))) {
@@ -145,10 +152,11 @@ bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registrati
     return false;
   }
 
-  const bool can_contribute =
-      has_newer_stored_view || (registration.has_view && !is_processor(registration.node.role));
+  const bool can_contribute = has_newer_stored_view ||
+                              (!is_same_cluster && registration.stored_view_number != 0) ||
+                              (registration.has_view && !is_processor(registration.node.role));
   if (!recovery_ && is_serving_ && can_contribute &&
-      (is_same_cluster ? !is_store_verified : check_foreign_node(registration))) {
+      (is_same_cluster ? !is_verified : check_foreign_node(registration))) {
     // A coordinator that has lost the leadership also gets here. It cannot commit, so state_.now() does not
     // advance and the recovery never completes.
     recovery_.emplace(seen.cluster_id, state_.now());
@@ -162,7 +170,7 @@ bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registrati
     }
   } else if (!is_serving_ || recovery_) {
     reject_link(link, "");
-  } else if (is_same_cluster && is_store_verified && seen.number <= max_reported_version) {
+  } else if (is_same_cluster && is_verified && seen.number <= max_reported_version) {
     // The version rises until this node accepts the directory.
     base_version_.number = std::max(base_version_.number, seen.number);
     reject_link(link, "");
@@ -337,7 +345,7 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
     admin_replies_.emplace_back(link, std::move(reply));
   };
   const auto confirm_edit = [&](const AccessBlock& block, AdminReply reply) {
-    if (reply.outcome == AdminOutcome::ok && !registry_.has_merger_majority()) {
+    if (reply.outcome == AdminOutcome::ok && !is_store_verified()) {
       if (edit_epoch_ == 0) edit_epoch_ = generate_nonzero_random(runtime_);
       record_unverified_edit(state_, edit_epoch_, block);
     }
@@ -439,7 +447,7 @@ std::vector<StoreWrite> ActiveCoordinator::take_writes() {
   const ViewVersion committed = get_committed_view().get_version();
   const uint64_t number = committed.cluster_id == base_version_.cluster_id ? committed.number : 0;
   update.version = {base_version_.cluster_id,
-                    compute_next_version(std::max(number, min_number), registry_.has_merger_majority())};
+                    compute_next_version(std::max(number, min_number), is_store_verified())};
   return monitor_.add_writes(encode_store_writes(update));
 }
 
@@ -483,7 +491,11 @@ void ActiveCoordinator::advance_time() {
   for (const LinkId link : dropped_links) disconnect_link(link);
   update_suspicions();
   registry_.check_timeouts();
-  if (registry_.has_merger_majority()) remove_unverified_edits(state_);
+  if (is_store_verified()) {
+    remove_unverified_edits(state_);
+    was_store_verified_ = true;
+    empty_mergers_.clear();
+  }
   update_avoided_nodes(state_);
   monitor_.check_cluster();
   lifecycle_->check_timeouts(!registry_.is_in_grace_period());

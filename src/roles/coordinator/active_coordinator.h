@@ -44,6 +44,8 @@ class ActiveCoordinator {
 
  private:
   void record_merger_contact(const RegisterNode& registration);
+  /// Most mergers have accepted the store, and so have most of those that could know a newer one.
+  bool is_store_verified() const;
   /// Returns false if the node has seen a directory that this coordinator's store does not hold.
   bool check_version(Link& link, const RegisterNode& registration);
   /// Returns whether this store must yield to the cluster of a node that has a view of another one.
@@ -96,6 +98,9 @@ class ActiveCoordinator {
   /// The mergers that have tried to register, and whether one of them has run since an earlier coordinator.
   std::set<NodeId> contacted_mergers_;
   bool has_running_merger_ = false;
+  /// Those that came with empty disks before the store was first verified, and so would accept any store.
+  std::set<NodeId> empty_mergers_;
+  bool was_store_verified_ = false;
   std::optional<DirectoryUpdate> update_in_flight_;
   bool is_complete_update_in_flight_ = false;
   Instant last_commit_time_;

@@ -132,8 +132,10 @@ std::optional<Error> PublisherAccess::restrict_request(ChannelRequest& request,
 
   for (const Source source : all_sources) {
     const uint32_t limit = grant.max_kbps[source] != 0 ? grant.max_kbps[source] : created.max_kbps[source];
+    // A lowered policy applies only to later broadcasts.
+    const uint32_t live_kbps = broadcast != nullptr ? broadcast->request.rates[source].kbps : 0;
     max_kbps_[source] =
-        limit != 0 ? limit : std::max(policy_.max_kbps[source], created.reserved_kbps[source]);
+        limit != 0 ? limit : std::max({policy_.max_kbps[source], created.reserved_kbps[source], live_kbps});
   }
   min_unit_interval_ = min_unit_interval;
   return check_rates(request.rates);

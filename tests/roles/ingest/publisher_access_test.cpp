@@ -206,6 +206,16 @@ TEST_F(PublisherAccessTest, IngestWithoutTheChannelsSettingsAsksForARetry) {
   EXPECT_EQ(authorize_request(), "");
 }
 
+TEST_F(PublisherAccessTest, LoweredBitRateLimitAppliesOnlyToLaterBroadcasts) {
+  ASSERT_EQ(authorize_request(), "");
+  request.channel.rates.video.kbps = config.ingest.publish_policy.max_kbps.video + 1;
+  ChannelEntry& entry = state.channels[ChannelId{1}];
+  entry = {.id = ChannelId{1}, .name = "news", .state = ChannelState::live, .config = expand_channel()};
+  EXPECT_EQ(authorize_request(), "");
+  entry.state = ChannelState::ended;
+  EXPECT_THAT(authorize_request(), HasSubstr("max_video_kbps"));
+}
+
 TEST_F(PublisherAccessTest, EditedPolicyAppliesOnlyToLaterBroadcasts) {
   for (const ChannelSettings& earlier : {ChannelSettings{"media", {"it"}}, {"studio", {"fr"}}}) {
     state.channels.clear();

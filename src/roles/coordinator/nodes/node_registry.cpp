@@ -172,19 +172,20 @@ bool NodeRegistry::is_link_state_known() const {
   return 2 * connected_count >= up_count;
 }
 
-size_t NodeRegistry::count_mergers() const {
-  return std::ranges::count_if(state_.get_view().get_nodes(), [](const auto& item) {
-    return item.second.role == Role::merger && item.second.state != NodeState::lost;
+size_t NodeRegistry::count_mergers(const std::set<NodeId>& excluded) const {
+  return std::ranges::count_if(state_.get_view().get_nodes(), [&](const auto& item) {
+    return item.second.role == Role::merger && item.second.state != NodeState::lost &&
+           !excluded.contains(item.first);
   });
 }
 
-bool NodeRegistry::has_merger_majority() const {
+bool NodeRegistry::has_merger_majority(const std::set<NodeId>& excluded) const {
   size_t connected_count = 0;
   for (const auto& [id, node] : state_.get_view().get_nodes()) {
-    if (node.role != Role::merger || node.state == NodeState::lost) continue;
+    if (node.role != Role::merger || node.state == NodeState::lost || excluded.contains(id)) continue;
     connected_count += state_.get_status(id).is_connected ? 1 : 0;
   }
-  return 2 * connected_count > count_mergers();
+  return 2 * connected_count > count_mergers(excluded);
 }
 
 void NodeRegistry::check_timeouts() {

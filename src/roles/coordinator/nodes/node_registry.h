@@ -29,9 +29,9 @@ class NodeRegistry {
   /// nearly the same time, so the absence of another one then confirms an ingest's report of its failure.
   bool is_link_state_known() const;
   /// Those that are not lost.
-  size_t count_mergers() const;
+  size_t count_mergers(const std::set<NodeId>& excluded = {}) const;
   /// More than half of them are connected.
-  bool has_merger_majority() const;
+  bool has_merger_majority(const std::set<NodeId>& excluded = {}) const;
   /// Marks, declares lost or removes the nodes that have been disconnected for long enough.
   void check_timeouts();
 

@@ -171,6 +171,51 @@ TEST_F(RestoreTest, EndAndPriorityOfAnOutdatedStoreSurviveTheRestore) {
   EXPECT_EQ(get_view().find_channel_by_name("channel-2")->priority, 2);
 }
 
+TEST_F(RestoreTest, ErasedStoreAtAFullRestartIsRestoredFromTheMergersDisks) {
+  const uint64_t cluster_id = get_view().get_cluster_id();
+  execute_command(AdminAction::revoke_credential, "token");
+  simulation_.run_for(2s);
+  for (const bool has_new_node : {false, true}) {
+    for (TestNode& node : nodes_) kill_node(node);
+    replace_store({});
+    if (has_new_node) add_node({.role = Role::edge});
+    simulation_.run_for(5s);
+    for (TestNode& node : nodes_) {
+      if (node.directory == nullptr) start_node(node);
+    }
+    heal_partitions();
+    ASSERT_TRUE(get_view().is_coordinator_reachable());
+    EXPECT_EQ(get_view().get_cluster_id(), cluster_id);
+    EXPECT_EQ(get_view().get_channels().size(), 4);
+    EXPECT_TRUE(is_revoked("token"));
+  }
+}
+
+TEST_F(RestoreTest, MergersWithEmptyDisksDoNotVerifyABackup) {
+  const MemoryStoreState backup = store_state_;
+  execute_command(AdminAction::revoke_credential, "token");
+  simulation_.run_for(2s);
+  for (TestNode& node : nodes_) kill_node(node);
+  replace_store(backup);
+  simulation_.run_for(10s);
+  const std::span erased_mergers = std::span(mergers_).first(4);
+  for (const TestNode* merger : erased_mergers) add_node({.role = Role::merger, .name = merger->entry.name});
+  simulation_.run_for(5s);
+  for (TestNode& node : nodes_) {
+    if (node.directory == nullptr && std::ranges::count(erased_mergers, &node) == 0) start_node(node);
+  }
+  heal_partitions();
+  EXPECT_TRUE(is_revoked("token"));
+}
+
+TEST_F(RestoreTest, NodeThatReachesOnlyMergersLearnsOfARevocation) {
+  for (TestCoordinator& node : coordinators_) simulation_.get_network().partition(node.host, ingest_->host);
+  simulation_.run_for(5s);
+  execute_command(AdminAction::revoke_credential, "token");
+  simulation_.run_for(2100ms);
+  EXPECT_TRUE(is_revoked("token"));
+}
+
 TEST_F(RestoreTest, NewIdExceedsThatOfEveryStoredReplica) {
   mergers_[0]->highest_channel_id = ChannelId{40};
   restart_node(*mergers_[0]);
