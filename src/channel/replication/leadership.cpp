@@ -47,7 +47,19 @@ NodeId Leadership::find_lagging_voter() const {
       continue;
     if (std::exchange(lagging, node) != NodeId::none) return NodeId::none;
   }
-  return lagging;
+  return lagging != NodeId::none ? lagging : find_obstructing_voter();
+}
+
+NodeId Leadership::find_obstructing_voter() const {
+  if (environment_.cut_off_mask == 0) return NodeId::none;
+  NodeId obstructing = NodeId::none;
+  for (const NodeId node : log_.get_membership().voters) {
+    if (node == environment_.self) continue;
+    // A lack that a follower shares is probably a failure of that role, which no other merger would escape.
+    if ((replicator_.get_cut_off_mask(node) & ~environment_.cut_off_mask) == 0) return NodeId::none;
+    obstructing = node;
+  }
+  return obstructing;
 }
 
 void Leadership::request_batched_commit() {

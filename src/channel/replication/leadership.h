@@ -42,6 +42,9 @@ class Leadership {
  private:
   LogIndex compute_commit_index(LogIndex own_synced_index) const;
   bool try_change_membership();
+  /// Returns a follower to replace if this leader is cut off, and each follower is cut off from another role.
+  /// All voters must be caught up.
+  NodeId find_obstructing_voter() const;
   NodeId choose_successor() const;
 
   ReplicaEnvironment& environment_;

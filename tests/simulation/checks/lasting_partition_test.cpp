@@ -117,17 +117,17 @@ TEST_P(LastingPartitionTest, ALeaderWithoutEdgesHandsOverWhileEveryMergerLacksMo
 }
 
 TEST_P(LastingPartitionTest, ASpareLeadsIfEachMemberLacksAnotherRole) {
+  // The replacement of a member takes longer than the 2 s of a failover.
+  plan.forbids_stalls = false;
   start_run();
   const std::vector<SimulatedNode*> replicas = list_replicas();
   cut_off(*replicas[0], Role::video_processor);
   cut_off(*replicas[1], Role::edge);
   cut_off(*replicas[2], Role::ingest);
   run_for(8s);
-  const bool is_healthy = get_workload().is_healthy();
-  get_network().heal_partitions();
-  run_for(5s);
+  EXPECT_TRUE(get_workload().is_healthy());
+  expect_live_viewer(4s);
   finish_run();
-  if (!is_healthy) GTEST_SKIP() << "known issue: no member is replaced for its links to other roles";
 }
 
 TEST_P(LastingPartitionTest, TheSuccessorAvoidsTheMergerThatIsCutOff) {
