@@ -3,9 +3,10 @@
 #include "channel/merge/merge_state.h"
 
 namespace tracksplit {
+namespace {
 
-std::vector<Release> build_salvage(const ChannelConfig& config, const std::vector<Unit>& units,
-                                   BundleIndex first_bundle) {
+std::vector<Release> merge_as_fallback(const ChannelConfig& config, const std::vector<Unit>& units,
+                                       BundleIndex first_bundle, bool is_complete) {
   MergeState state(config);
   const TrackBuffers& buffers = state.get_buffers();
   std::vector<Release> releases;
@@ -14,22 +15,35 @@ std::vector<Release> build_salvage(const ChannelConfig& config, const std::vecto
     if (unit.source == Source::audio || !window.empty() || unit.has_flag(unit_flags::keyframe))
       state.apply_record(UnitRecord{window.get_end(), unit}, releases);
   }
-  state.apply_record(EndRecord{}, releases);
-  while (!state.get_outputs().is_finished) {
+  if (is_complete) state.apply_record(EndRecord{}, releases);
+  for (bool has_decided = true; std::exchange(has_decided, false) && !state.get_outputs().is_finished;) {
     for (size_t track = 0; track < config.tracks.size(); ++track) {
       if (buffers.get_watermark(track) >= buffers.get_input_end(track)) continue;
+      has_decided = true;
       state.apply_record(DecisionRecord{.track = static_cast<TrackIndex>(track),
                                         .fallback_reason = FallbackReason::salvage,
                                         .position = buffers.get_watermark(track)},
                          releases);
     }
   }
-  releases.pop_back();
+  if (is_complete) releases.pop_back();
   for (Release& release : releases) {
     auto* video = std::get_if<VideoRelease>(&release);
     (video != nullptr ? video->bundle : std::get<AudioRelease>(release).bundle) += first_bundle;
   }
   return releases;
+}
+
+}  // namespace
+
+std::vector<Release> build_salvage(const ChannelConfig& config, const std::vector<Unit>& units,
+                                   BundleIndex first_bundle) {
+  return merge_as_fallback(config, units, first_bundle, /*is_complete=*/true);
+}
+
+std::vector<Release> build_salvage_prefix(const ChannelConfig& config, const std::vector<Unit>& units,
+                                          BundleIndex first_bundle) {
+  return merge_as_fallback(config, units, first_bundle, /*is_complete=*/false);
 }
 
 RemainingUnits find_remaining_units(const OutputProgress& progress, const UnitWindows& units,

@@ -8,6 +8,9 @@ namespace tracksplit {
 /// stage falls back, so privacy stages withhold their input. The result has no EndRelease.
 std::vector<Release> build_salvage(const ChannelConfig& config, const std::vector<Unit>& units,
                                    BundleIndex first_bundle = first_salvage_bundle);
+/// Returns only those of its bundles that no further unit can change.
+std::vector<Release> build_salvage_prefix(const ChannelConfig& config, const std::vector<Unit>& units,
+                                          BundleIndex first_bundle);
 
 /// The source units that an output lacks from one of its bundles on.
 struct RemainingUnits {

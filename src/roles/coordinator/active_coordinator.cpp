@@ -302,6 +302,8 @@ void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportChannel&
   }
   if (report.orphan) return lifecycle_->handle_orphan_report(node, report);
   if (channel->has_lost_majority && node == channel->last_copy) return lifecycle_->handle_report(report);
+  // Only a last copy reports an end without a term.
+  if (report.is_ended && report.term == Term{}) return lifecycle_->handle_input_end(report.channel);
   ChannelStatus& status = state_.get_status(report.channel);
   if (report.term < status.term) return;
   status.term = report.term;

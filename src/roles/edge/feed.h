@@ -27,7 +27,8 @@ struct FeedStatus {
   /// The successor has output, and no running merger has more bundles for this feed, so viewers move on
   /// without waiting for its end.
   bool is_abandoned = false;
-  /// The successor has started, and the merger that serves this feed can add only a salvage.
+  /// The successor has started or the stream has ended, and the merger that serves this feed can add only a
+  /// salvage.
   bool has_only_salvage = false;
   /// This edge cannot reach the channel's mergers, so its viewers should try another edge.
   bool is_cut_off = false;

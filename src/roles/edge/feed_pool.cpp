@@ -58,6 +58,13 @@ Feed* FeedPool::get_replay_feed(const ChannelEntry& channel, BundleIndex index) 
   return find_or_add_replay_feed(channel, index, index, options_.max_replay_count);
 }
 
+Feed* FeedPool::get_salvage_feed(const ChannelEntry& channel, BundleIndex index) {
+  // Each output may have its own origin, which takes one feed for the request and one for the bundles.
+  const bool is_allowed =
+      std::cmp_less_equal(std::ranges::distance(get_routes(channel.id)), 2 * max_output_count);
+  return find_or_add_replay_feed(channel, index, index, is_allowed ? SIZE_MAX : options_.max_replay_count);
+}
+
 Feed* FeedPool::get_lookahead_feed(const ChannelEntry& channel, BundleIndex index) {
   return find_or_add_replay_feed(channel, index, index - index % lookahead_alignment,
                                  options_.max_replay_count / 2);
@@ -363,6 +370,12 @@ FeedStatus FeedPool::compute_status(Route& route) {
   FeedStatus status{.successor = next != nullptr ? next->id : ChannelId::none};
   if (next == nullptr || next->state == ChannelState::starting) {
     route.replacement_time = runtime_.get_observed_time();
+    // No successor follows a stream that has ended. The delay leaves its last units to a new leader.
+    const Link* link = links_.find(route.link);
+    status.has_only_salvage =
+        channel != nullptr && channel->state >= ChannelState::stopping && !channel->is_interrupted &&
+        link != nullptr && link->get_peer() == channel->last_copy && route.catch_up_time &&
+        feed.is_incomplete() && feed.get_idle_time() >= 4 * links_.get_timing().silence_timeout;
   } else {
     const Link* link = links_.find(route.link);
     status.has_only_salvage =

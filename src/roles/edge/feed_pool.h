@@ -32,6 +32,9 @@ class FeedPool {
   Feed& get_live_feed(const ChannelEntry& channel, bool has_cursor);
   /// Returns a replay feed whose range contains `index`, or null at max_replay_count.
   Feed* get_replay_feed(const ChannelEntry& channel, BundleIndex index);
+  /// Like get_replay_feed for a live salvage. Many channels need one at once, so each has an allowance beyond
+  /// max_replay_count.
+  Feed* get_salvage_feed(const ChannelEntry& channel, BundleIndex index);
   /// Returns a replay feed for an `index` that the live feed has not reached yet. Null at half of
   /// max_replay_count, because the caller can wait for the live feed instead.
   Feed* get_lookahead_feed(const ChannelEntry& channel, BundleIndex index);

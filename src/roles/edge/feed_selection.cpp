@@ -44,10 +44,13 @@ std::variant<Feed*, Error> select_feed(ViewerContext& context, const Feed& curre
     return is_in_range && next_bundle > live_feed.get_cache()->get_video_end() ? nullptr : &live_feed;
   if (is_in_range) return nullptr;
   if (Feed* replay_feed = context.feeds.get_replay_feed(*channel, next_bundle)) return replay_feed;
-  return Error{
-      .code = ErrorCode::capacity_exhausted,
-      .message = fmt::format("this edge has reached max_replay_count={}", context.options.max_replay_count),
-      .retry_after = viewer_heartbeat_interval};
+  return make_replay_limit_error(context.options);
+}
+
+Error make_replay_limit_error(const EdgeOptions& options) {
+  return Error{.code = ErrorCode::capacity_exhausted,
+               .message = fmt::format("this edge has reached max_replay_count={}", options.max_replay_count),
+               .retry_after = viewer_heartbeat_interval};
 }
 
 }  // namespace tracksplit

@@ -14,4 +14,6 @@ bool can_read_live(const Feed& live_feed, BundleIndex next_bundle);
 std::variant<Feed*, Error> select_feed(ViewerContext& context, const Feed& current, ChannelId incarnation,
                                        BundleIndex next_bundle, ViewerProtocol protocol);
 
+Error make_replay_limit_error(const EdgeOptions& options);
+
 }  // namespace tracksplit

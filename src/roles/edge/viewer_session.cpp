@@ -254,6 +254,7 @@ bool ViewerSession::read_feed() {
     if (*next_bundle_ < cache->get_received_end(output_index_)) return false;
     writer_.announce_suspension(*feed_, output_index_);
     if ((status.has_only_salvage || feed_->has_salvage()) && move_to_salvage()) return true;
+    if (state_ == State::closing) return false;
     if (*next_bundle_ == first_salvage_bundle && feed_->get_live_salvage_start() != 0) {
       // The log may continue, so its salvage has indexes of its own.
       next_bundle_ = feed_->get_live_salvage_start();
@@ -314,7 +315,10 @@ bool ViewerSession::handle_feed_error() {
     start_incarnation(channel_, std::nullopt);
     return true;
   }
-  if (find_successor() != nullptr) return move_to_successor();
+  // A discontinuity would hide from the viewer that it misses retained output.
+  const bool has_expired = feed_->get_range() && feed_->get_error()->code == ErrorCode::cursor_expired &&
+                           next_bundle_ < first_salvage_bundle && may_continue();
+  if (!has_expired && find_successor() != nullptr) return move_to_successor();
   // The error of a live feed is not final for the viewer, whose cursor may still be valid at another edge.
   close(feed_->get_range()
             ? *feed_->get_error()
@@ -357,7 +361,7 @@ bool ViewerSession::move_to_salvage() {
   const ChannelId incarnation = request_.accepts_salvage ? channel_ : channel->salvage_incarnation;
   // The packager's probe must find an incarnation that has a log.
   if (incarnation == ChannelId::none || (incarnation != channel_ && writer_.is_internal())) return false;
-  Feed* feed = context_.feeds.get_replay_feed(*channel, LiveSalvageId{origin}.get_first_bundle());
+  Feed* feed = find_salvage_feed(*channel, LiveSalvageId{origin}.get_first_bundle());
   if (feed == nullptr) return false;
   salvage_ = std::make_unique<SalvageRequest>(SalvageRequest{
       incarnation, origin, find_bundle_timestamp(*feed_->get_cache(), output_index_, origin - 1)});
@@ -365,13 +369,20 @@ bool ViewerSession::move_to_salvage() {
   return true;
 }
 
+Feed* ViewerSession::find_salvage_feed(const ChannelEntry& channel, BundleIndex index) {
+  Feed* feed = context_.feeds.get_salvage_feed(channel, index);
+  if (feed == nullptr) close(make_replay_limit_error(context_.options));
+  return feed;
+}
+
 bool ViewerSession::await_salvage() {
   const ChannelEntry* channel = context_.directory.find_channel(channel_);
   const BundleIndex start = salvage_->start;
   if (start == 0 && feed_->get_live_salvage_start() >= first_live_salvage_bundle && channel != nullptr) {
     salvage_->start = feed_->get_live_salvage_start();
-    if (Feed* feed = context_.feeds.get_replay_feed(*channel, salvage_->start)) attach_to_feed(*feed);
-    return true;
+    Feed* feed = find_salvage_feed(*channel, salvage_->start);
+    if (feed != nullptr) attach_to_feed(*feed);
+    return feed != nullptr;
   }
   const BundleCache* cache = feed_->get_cache();
   const auto timestamp =

@@ -62,6 +62,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   bool move_to_successor();
   /// Requests the units after the viewer's last bundle, which the incarnation cannot output any more.
   bool move_to_salvage();
+  /// Closes the session if it returns null, so that the viewer resumes instead of missing the salvage.
+  Feed* find_salvage_feed(const ChannelEntry& channel, BundleIndex index);
   /// Skips to the requested salvage once its first bundle has arrived, or returns to the output.
   bool await_salvage();
   /// A new viewer starts with the predecessor while the playout delay holds this incarnation's first bundle.

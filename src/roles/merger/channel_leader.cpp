@@ -103,7 +103,7 @@ void ChannelLeader::publish_committed() {
     // Viewers wait for the committed bundles before they move on, and this leader may never commit.
     if (is_interrupted_ &&
         replica_.get_log().find_checkpoint(std::numeric_limits<BundleIndex>::max(), commit_index))
-      outputs_.publish_read_only(nullptr, std::nullopt);
+      outputs_.publish_read_only(nullptr, std::nullopt, EndRelease{.is_interrupted = true});
     return;
   }
   output_meter_.observe_commit(commit_index, runtime_.now());

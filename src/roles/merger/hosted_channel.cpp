@@ -183,7 +183,13 @@ void HostedChannel::publish_last_copy() {
     last_copy_ = std::make_unique<LastCopyReader>(replica_context_.runtime, driver_.get_log(),
                                                   driver_.get_work_budget(), clock_, handlers_.request_flush);
   }
-  if (!last_copy_->publish(*entry) || !entry->has_lost_majority) return;
+  if (!last_copy_->publish(*entry)) return;
+  if (entry->state == ChannelState::live && last_copy_->has_committed_stream_end()) {
+    // No publisher is left to report the outage. This is repeated until the entry changes.
+    directory_.report_channel({.channel = get_id(), .is_ended = true});
+    directory_.withdraw_report(get_id());
+  }
+  if (!entry->has_lost_majority) return;
   send_report({.channel = get_id(),
                .is_ended = true,
                .is_interrupted = entry->is_interrupted && !last_copy_->has_stream_end()});

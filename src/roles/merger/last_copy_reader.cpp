@@ -36,8 +36,9 @@ void LastCopyReader::read_next_chunk() {
   log_.read(next_index_, history_chunk_size, ReadPriority::urgent,
             lifetime_.guard_callback([this](const LogSuffix& suffix) {
               is_reading_ = false;
-              next_index_ += suffix.entries.count;
               for (const LogEntry& entry : decode_entries(suffix.entries)) {
+                if (std::holds_alternative<EndRecord>(entry.record)) end_index_ = next_index_;
+                ++next_index_;
                 if (frames_.add_record(log_.get_config(), {}, entry.record)) continue;
                 if (const auto* record = std::get_if<UnitRecord>(&entry.record))
                   packets_.push_back(record->unit);
@@ -53,7 +54,8 @@ bool LastCopyReader::publish(const ChannelEntry& entry) {
   if (!salvage_) {
     if (is_reading_ || next_index_ <= log_.get_last_index()) {
       // Live viewers wait for the committed bundles, so those are read first.
-      outputs_.publish_read_only(nullptr, std::nullopt);
+      outputs_.publish_read_only(nullptr, std::nullopt,
+                                 entry.is_interrupted ? std::optional(EndRelease{true}) : std::nullopt);
       if (!is_reading_) read_next_chunk();
       return false;
     }
@@ -77,7 +79,14 @@ bool LastCopyReader::publish(const ChannelEntry& entry) {
   outputs_.set_truncated(
       (lacks_acknowledged_units || is_partial_copy(entry, last_entry_.term, last_entry_.index)) &&
       !has_stream_end_);
-  outputs_.publish_read_only(&*salvage_, entry.has_lost_majority ? std::optional(end) : std::nullopt);
+  std::optional<EndRelease> live_salvage_end;
+  if (entry.has_lost_majority || (has_stream_end_ && !entry.is_interrupted)) {
+    live_salvage_end = end;
+  } else if (entry.is_interrupted || entry.state == ChannelState::live) {
+    live_salvage_end = EndRelease{true};
+  }
+  outputs_.publish_read_only(&*salvage_, entry.has_lost_majority ? std::optional(end) : std::nullopt,
+                             live_salvage_end);
   return true;
 }
 

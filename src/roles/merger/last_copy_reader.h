@@ -19,6 +19,7 @@ class LastCopyReader {
   bool publish(const ChannelEntry& entry);
   /// The log holds the regular end of its stream, so no later incarnation continues it.
   bool has_stream_end() const { return has_stream_end_; }
+  bool has_committed_stream_end() const { return has_stream_end_ && end_index_ <= log_.get_commit_index(); }
   /// The log has changed since this reader was created, so its salvage may lack units.
   bool is_outdated() const { return log_.get_last_entry() != last_entry_; }
 
@@ -32,6 +33,7 @@ class LastCopyReader {
   LogIndex next_index_;
   bool is_reading_ = false;
   bool has_stream_end_ = false;
+  LogIndex end_index_{};
   FrameLoader frames_;
   std::vector<Unit> packets_;
   std::optional<Salvage> salvage_;

@@ -88,11 +88,13 @@ BundleIndex LiveSalvageReader::find_start() const {
 const std::vector<Release>& LiveSalvageReader::get_salvage(uint64_t unit_count) {
   if (std::exchange(salvage_unit_count_, unit_count) == unit_count) return salvage_;
   salvage_.clear();
-  if (unit_count == 0 || unit_count > remaining_->units.size()) return salvage_;
+  if (unit_count == 0) return salvage_;
+  const size_t available_count = std::min<size_t>(unit_count, remaining_->units.size());
   std::vector<Unit> units = remaining_->references;
-  std::ranges::copy(std::span(remaining_->units).first(unit_count), std::back_inserter(units));
-  return salvage_ =
-             build_salvage(log_.get_config(), units, LiveSalvageId{origin_, unit_count}.get_first_bundle());
+  std::ranges::copy(std::span(remaining_->units).first(available_count), std::back_inserter(units));
+  const BundleIndex start = LiveSalvageId{origin_, unit_count}.get_first_bundle();
+  return salvage_ = available_count == unit_count ? build_salvage(log_.get_config(), units, start)
+                                                  : build_salvage_prefix(log_.get_config(), units, start);
 }
 
 }  // namespace tracksplit

@@ -18,7 +18,7 @@ class LiveSalvageReader {
   bool read_units();
   /// Returns the first bundle of the longest salvage, or zero if the log has no unit from the origin on.
   BundleIndex find_start() const;
-  /// The result is empty if the log has fewer units.
+  /// If the log has fewer units, the result has the bundles that do not depend on the others.
   const std::vector<Release>& get_salvage(uint64_t unit_count);
 
  private:

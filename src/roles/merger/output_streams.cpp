@@ -167,11 +167,13 @@ void OutputStreams::announce_suspension(const std::string& reason) {
   }
 }
 
-void OutputStreams::publish_read_only(const Salvage* salvage, std::optional<EndRelease> end) {
+void OutputStreams::publish_read_only(const Salvage* salvage, std::optional<EndRelease> end,
+                                      std::optional<EndRelease> live_salvage_end) {
   for (Subscription& subscription : subscriptions_) {
     if (subscription.next_video >= first_live_salvage_bundle) {
+      if (!live_salvage_end) continue;
       send_live_salvage(subscription,
-                        {.is_interrupted = !end || end->is_interrupted, .has_salvage = end.has_value()});
+                        {.is_interrupted = live_salvage_end->is_interrupted, .has_salvage = end.has_value()});
     } else if (subscription.next_video >= first_salvage_bundle) {
       if (salvage != nullptr) send_salvage(subscription, *salvage);
     } else if (end && subscription.is_start_optional && !subscription.is_accepted &&

@@ -40,8 +40,9 @@ class OutputStreams {
   /// Sends OutputSuspension to the subscriptions for which `reason` is news.
   void announce_suspension(const std::string& reason);
   /// Replaces publish for a log that has no quorum. `end`, if set, follows the last committed bundle.
-  /// While `salvage` is null, its subscribers wait.
-  void publish_read_only(const Salvage* salvage, std::optional<EndRelease> end);
+  /// `live_salvage_end` follows a live salvage. While that or `salvage` is absent, its subscribers wait.
+  void publish_read_only(const Salvage* salvage, std::optional<EndRelease> end,
+                         std::optional<EndRelease> live_salvage_end);
 
   void open(Link& link, const Subscribe& request);
   void close(const Link& link, const StreamKey& stream);

@@ -46,6 +46,36 @@ TEST(Salvage, StartsAtAKeyframeAndMarksEveryUnit) {
   EXPECT_EQ(sequences.audio, (std::vector<uint64_t>{0, 1, 2, 3}));
 }
 
+TEST(Salvage, FewerUnitsYieldTheSameBundlesUpToTheLastFrames) {
+  ChannelLogBuilder log;
+  for (Duration time{}; time < 600ms; time += 10ms) {
+    if (time % 30ms == 0ms) log.add_unit(Source::video, time, 30ms, time % 240ms == 0ms);
+    if (time % 20ms == 0ms) log.add_unit(Source::audio, time, 20ms);
+  }
+  std::vector<Unit> units;
+  for (const Record& record : log.records) units.push_back(std::get<UnitRecord>(record).unit);
+  const ChannelConfig config = ChannelLogBuilder::make_config();
+  const auto encode_parts = [](const std::vector<Release>& releases) {
+    std::map<std::pair<BundleIndex, int>, Bytes> parts;
+    for (const Release& release : releases) {
+      if (const auto* video = std::get_if<VideoRelease>(&release)) {
+        parts[{video->bundle, -1}] = encode_to_bytes(video->video);
+      } else {
+        const auto& audio = std::get<AudioRelease>(release);
+        parts[{audio.bundle, audio.output_index}] = encode_to_bytes(audio.audio);
+      }
+    }
+    return parts;
+  };
+  const auto expected = encode_parts(build_salvage(config, units, 0));
+  for (; !units.empty(); units.pop_back()) {
+    const auto parts = encode_parts(build_salvage_prefix(config, units, 0));
+    for (const auto& [key, part] : parts) EXPECT_TRUE(part == expected.at(key)) << units.size();
+    const size_t frame_count = std::ranges::count(units, Source::video, &Unit::source);
+    EXPECT_GE(parts.size() / (config.outputs.size() + 1) + 2, frame_count);
+  }
+}
+
 TEST(Salvage, LiveSalvageHoldsTheUnitsOfTheBundlesFromItsOrigin) {
   ChannelLogBuilder log;
   UnitWindows units;

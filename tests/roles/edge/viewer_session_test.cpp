@@ -275,6 +275,15 @@ TEST_P(ViewerSessionTest, ViewerGetsAnErrorInsteadOfTheRepeatsOfARolledBackLog) 
   EXPECT_EQ(recording.arrival_times.size(), bundle_count);
 }
 
+TEST_P(ViewerSessionTest, ExpiredCursorIsNotMovedToTheSuccessor) {
+  simulation.run_for(10s);
+  channel.first_retained_index = 100;
+  add_channel(ChannelId{20});
+  const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 30}});
+  simulation.run_for(2s);
+  EXPECT_EQ(recording.final_error, ErrorCode::cursor_expired);
+}
+
 TEST_P(ViewerSessionTest, HeldBundlesDoNotCountTowardsTheCacheLimit) {
   // 80 MB wait for their release.
   channel.hold_time = 8000 * bundle_interval;

@@ -76,6 +76,28 @@ TEST_P(LiveSalvageTest, DelayedLanguageContinuesAcrossAnEdgeFailure) {
   expect_complete_output(2s);
 }
 
+TEST_P(LiveSalvageTest, EdgeAtItsReplayLimitStillSendsTheSalvage) {
+  plan.cluster.edge.max_replay_count = 1;
+  start_run();
+  kill_majority();
+  run_for(4s);
+  expect_complete_output(2s);
+}
+
+TEST_P(LiveSalvageTest, ShowThatHasEndedIsOutputToItsEndWithoutAQuorum) {
+  start_run();
+  get_workload().end_stream();
+  run_for(150ms);
+  kill_majority();
+  run_for(4s);
+  EXPECT_TRUE(get_live_viewer().is_finished);
+  EXPECT_GT(get_live_viewer().salvage_bundle_count, 2);
+  const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
+  EXPECT_FALSE(directory.find_channel_by_name("news")->is_broadcast_running());
+  for (SimulatedNode* merger : majority) get_cluster().start_node(*merger);
+  finish_run();
+}
+
 using MergerOutageTest = ScriptedRunTest;
 
 TEST_F(MergerOutageTest, BroadcastKeepsItsIncarnationWhileTheMergersStartInTurn) {

@@ -151,6 +151,14 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
   admit_queued_starts();
 }
 
+void ChannelLifecycle::handle_input_end(ChannelId id) {
+  const ChannelEntry& channel = *state_.get_view().find_channel(id);
+  // A successor that is already starting interrupts it instead.
+  if (channel.state != ChannelState::live || starts_.contains(channel.name)) return;
+  state_.reserve_salvage_incarnation(id);
+  stop_channel(id, "its stream has ended, and its log has no quorum");
+}
+
 // Withdraws a pending successor of `channel`, whose leader has reported and seems to have a quorum. The
 // publisher stays on `channel` and loses no unit.
 void ChannelLifecycle::cancel_successor(const ChannelEntry& channel) {

@@ -22,6 +22,8 @@ class ChannelLifecycle {
                     OpenHandler on_open);
   /// `report` must name a channel of the view.
   void handle_report(const ChannelReport& report);
+  /// The stream of `id` has ended, but its log has no quorum to finish the output.
+  void handle_input_end(ChannelId id);
   void handle_orphan_report(NodeId merger, const ChannelReport& report) {
     last_copies_.handle_report(merger, report);
   }
