@@ -53,6 +53,7 @@ TEST(Salvage, FewerUnitsYieldTheSameBundlesUpToTheLastFrames) {
     if (time % 20ms == 0ms) log.add_unit(Source::audio, time, 20ms);
   }
   std::vector<Unit> units;
+  units.reserve(log.records.size());
   for (const Record& record : log.records) units.push_back(std::get<UnitRecord>(record).unit);
   const ChannelConfig config = ChannelLogBuilder::make_config();
   const auto encode_parts = [](const std::vector<Release>& releases) {

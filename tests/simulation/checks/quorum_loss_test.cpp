@@ -60,8 +60,8 @@ TEST_P(DoubleFailureTest, VideoContinuesWithoutAKeyframe) {
   EXPECT_EQ(get_workload().get_incarnation_count(), 2);
   EXPECT_EQ(get_workload().get_outcome_count(UnitOutcome::rejected), 0);
   EXPECT_EQ(get_live_viewer().raw_bundle_count, 0);
-  // Half a second of frames exceeds what the default stages have in flight.
-  EXPECT_LT(get_live_viewer().salvage_bundle_count, 15);
+  // A leader logs input until the successor starts, so the salvage has at most the frames of that gap.
+  EXPECT_LT(get_live_viewer().salvage_bundle_count, 45);
 
   // The tail outlasts the retention, because it has not been output.
   run_for(plan.cluster.policy.retention + 10s);
