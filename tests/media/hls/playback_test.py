@@ -310,6 +310,10 @@ class PlaybackTest(unittest.TestCase):
         self.run_secured_command("token", "revoke", tokens[1])
         wait_until(lambda: b"revoked" in fetch_response(urls[1]).body, "the revocation")
         cached_url = find_urls(urls[0], "segment")[-1]
+        # nginx remembers the refusal for 1 s, during which the edges already allow the token.
+        refused_url = cached_url.replace(tokens[0], tokens[1])
+        self.run_secured_command("token", "allow", tokens[1])
+        self.assertEqual(wait_until(lambda: fetch_url(refused_url), "the file"), fetch_url(cached_url))
         self.assertEqual(fetch_response(cached_url).status, 200)
         self.run_secured_command("channel", "stop", "news")
         wait_until(lambda: fetch_response(urls[0]).status == 410, "the stop")
