@@ -44,6 +44,11 @@ std::optional<double> RateEnforcer::Meter::find_excess_factor(Duration max_burst
   return std::chrono::duration<double>(cost_sum) / std::max(source_time, min_measurement_time);
 }
 
+void RateEnforcer::MeterPair::start_session(Duration max_burst) {
+  const bool is_in_excess = channel.find_excess_factor(max_burst, /*is_confirmed=*/true).has_value();
+  if (!std::exchange(has_started_in_excess, is_in_excess) || !is_in_excess) session = {};
+}
+
 void RateEnforcer::MeterPair::add_cost(Duration cost, Duration source_step) {
   session.add_cost(cost, source_step);
   channel.add_cost(cost, source_step);
@@ -71,7 +76,10 @@ void RateEnforcer::continue_from(const RateEnforcer& earlier) {
 
 void RateEnforcer::set_session(uint64_t session_id) {
   if (std::exchange(session_id_, session_id) == session_id) return;
-  for (const Source source : all_sources) meters_[source].units.session = meters_[source].bytes.session = {};
+  for (const Source source : all_sources) {
+    meters_[source].units.start_session(max_unit_burst);
+    meters_[source].bytes.start_session(max_byte_burst);
+  }
 }
 
 void RateEnforcer::add_unit(const Unit& unit, Instant now) {

@@ -10,7 +10,7 @@ class RateEnforcer {
   void set_reserved_rates(const PerSource<SourceRate>& reserved);
   /// Continues the measurement of an `earlier` connection to the same channel.
   void continue_from(const RateEnforcer& earlier);
-  /// A session is not charged for the units of another one.
+  /// A session is not charged for the units of the one that put the channel in excess.
   void set_session(uint64_t session_id);
   void add_unit(const Unit& unit, Instant now);
 
@@ -37,11 +37,14 @@ class RateEnforcer {
   };
   /// Earlier sessions only confirm the current one's own excess, so that short sessions do not escape.
   struct MeterPair {
+    /// Empties `session`, unless the channel was in excess at the start of the previous session too.
+    void start_session(Duration max_burst);
     void add_cost(Duration cost, Duration source_step);
     std::optional<double> find_excess_factor(Duration max_burst) const;
 
     Meter session;
     Meter channel;
+    bool has_started_in_excess = false;
   };
   struct SourceMeters {
     std::optional<SourceTime> last_timestamp;

@@ -122,6 +122,12 @@ TEST_F(SessionRateTest, ExcessBytesAreMeasuredAcrossSessions) {
   expect_error(publish_session(8, 1500, 80), ErrorCode::capacity_exhausted, "more than it reserved");
 }
 
+TEST_F(SessionRateTest, SessionsThatEachStayWithinTheBurstAreRefusedTogether) {
+  uint64_t session_id = 7;
+  while (session_id < 17 && !publish_session(session_id, 750, 75).is_closed) ++session_id;
+  expect_error(clients.back(), ErrorCode::capacity_exhausted, "more than it reserved");
+}
+
 TEST_F(IngestValidationTest, TakeoverThatCannotPublishReplacesNobody) {
   open_channel("news");
   state.channels.at(ChannelId{1}).config.value().request.rates.audio = {};
