@@ -437,12 +437,13 @@ void FeedPool::evaluate_outage(const Feed& feed, FeedStatus& status) const {
   ChannelOutage outage = leaders_.describe_outage(feed.get_channel(), feed.get_idle_time());
   const Timing& timing = links_.get_timing();
   // A false is_cut_off disconnects all viewers, so it waits for a slow election, or else for the
-  // coordinator to mark the failed mergers as down.
+  // coordinator to mark the failed mergers as down. A partitioned edge would not learn of that.
   Duration resolution_time = 8 * timing.silence_timeout;
-  if (outage.has_failed_majority()) resolution_time += 2 * control_timing.silence_timeout;
   if (outage.is_partitioned()) {
     outage.leaderless_time = outage.stall_time;
     resolution_time /= 2;
+  } else if (outage.has_failed_majority()) {
+    resolution_time += 2 * control_timing.silence_timeout;
   }
   // Without a coordinator the view may lack an edge that has started since, and that the viewers know.
   status.is_cut_off = outage.is_cut_off(timing, resolution_time) &&

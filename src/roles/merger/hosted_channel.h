@@ -50,8 +50,9 @@ class HostedChannel {
     } else {
       const LogIndex last_index = replica_.get_log().get_last_index();
       driver_.run_step([&] { replica_.handle_message(peer, std::forward<Message>(message)); });
-      // A recovery fetches entries too.
-      if (!std::is_same_v<Message, Append> && replica_.get_log().get_last_index() != last_index)
+      // A recovery fetches entries too. Those that a leader appends here hold no unit.
+      if (!std::is_same_v<Message, Append> && !replica_.is_leader() &&
+          replica_.get_log().get_last_index() != last_index)
         clock_.observe_unknown_entries(replica_context_.runtime.now());
     }
     follow_role();

@@ -127,6 +127,28 @@ TEST_P(PlayoutDelayTest, RestartedMergersHoldTheEndOfABroadcast) {
   EXPECT_LT(get_live_viewer().longest_gap / 1ms, 2000);
 }
 
+TEST_P(PlayoutDelayTest, ElectionDoesNotRestartTheDelayOfReleasedBundles) {
+  start_broadcast();
+  get_workload().end_stream();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  for (SimulatedNode* follower : std::span(replicas).subspan(1)) {
+    run_for(2s);
+    restart_node(*follower);
+  }
+  run_for(delay + 2s);
+  SimulatedCluster::kill_node(*replicas.front());
+  restart_edge();
+  bool is_finished = false;
+  const Viewer recorder(get_workload().get_viewer_host(),
+                        {.addresses = get_cluster().list_client_addresses(Role::edge),
+                         .channel = "news",
+                         .cursor = Cursor{ChannelId{1}, 0}},
+                        {.on_finished = [&](std::optional<Error> error) { is_finished = !error; }});
+  run_for(3s);
+  EXPECT_TRUE(is_finished);
+  finish_run();
+}
+
 TEST_P(PlayoutDelayTest, RestartedLastCopyHoldsItsBundlesAndItsSalvage) {
   start_broadcast();
   const std::vector<SimulatedNode*> replicas = list_replicas();

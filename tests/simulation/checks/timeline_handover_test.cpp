@@ -57,9 +57,16 @@ class TimelineHandoverTest : public ScriptedRunTest {
     client.connection.reset();
   }
 
+  std::vector<NodeId> list_replica_ids() {
+    return get_cluster()
+        .list_nodes(Role::ingest)
+        .back()
+        ->process->directory->find_channel(incarnation)
+        ->replicas;
+  }
+
   void kill_mergers(size_t count) {
-    const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
-    const std::vector<NodeId> replicas = directory.find_channel(incarnation)->replicas;
+    const std::vector<NodeId> replicas = list_replica_ids();
     for (const NodeId id : std::span(replicas).first(count))
       SimulatedCluster::kill_node(*get_cluster().find_node(id));
   }
@@ -71,16 +78,19 @@ class TimelineHandoverTest : public ScriptedRunTest {
   }
 
   /// Session 2 takes over while no coordinator runs, and then `merger_count` replicas fail.
-  void lose_unreported_takeover(size_t merger_count) {
+  void lose_unreported_takeover(size_t merger_count, bool is_last_replica_outdated = false) {
     publish_first_session();
     SimulatedNode& coordinator = *get_cluster().list_nodes(Role::coordinator).front();
     SimulatedCluster::kill_node(coordinator);
+    SimulatedNode& last_replica = *get_cluster().find_node(list_replica_ids().back());
+    if (is_last_replica_outdated) SimulatedCluster::kill_node(last_replica);
     Client& second = connect_client({.id = 2});
     send_packets(second, 0, 0s);
     ASSERT_EQ(second.progress.next_sequence.audio, packet_count);
     second.connection.reset();
     kill_mergers(merger_count);
     run_for(2s);
+    if (is_last_replica_outdated) get_cluster().start_node(last_replica);
     get_cluster().start_node(coordinator);
     run_for(8s);
   }
@@ -128,6 +138,14 @@ TEST_F(TimelineHandoverTest, RemainingReplicaReportsATakeover) {
 
 TEST_F(TimelineHandoverTest, SessionStartsAtTheFloorIfNothingRulesOutATakeover) {
   lose_unreported_takeover(3);
+  const Client& client = continue_session(1);
+  send_packets(client, packet_count, 2s);
+  EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
+  EXPECT_GT(client.progress.timestamp_offset, timeline_reservation);
+}
+
+TEST_F(TimelineHandoverTest, OutdatedReplicaDoesNotRuleOutATakeover) {
+  lose_unreported_takeover(2, true);
   const Client& client = continue_session(1);
   send_packets(client, packet_count, 2s);
   EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);

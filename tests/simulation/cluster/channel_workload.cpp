@@ -165,8 +165,7 @@ void ChannelWorkload::handle_publisher_end(const std::optional<Error>& error) {
     stream_end_time_ = service_.forced_end_time = simulation_.get_time();
     return;
   }
-  // With all units settled, the publisher may miss the end of its stream, and come back after its removal.
-  if (error && !(may_channel_be_removed() && error->code == ErrorCode::channel_ended)) {
+  if (error) {
     violations_.add("publisher_failed", "name={} code={} message={}", options_.request.name,
                     to_integer(error->code), error->message);
   }
