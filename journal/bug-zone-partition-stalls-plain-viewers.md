@@ -5,4 +5,4 @@
 - **Cause:** It still reached one merger, so it waited for the coordinator to confirm the failure of the other two. It had lost that coordinator, or the coordinator was in the same zone and could not write.
 - **Fix:** Without a coordinator it waits 1 s. With one, viewers that cannot hedge are redirected after 1.5 s without a confirmation or a successor.
 - **Cost:** Such viewers may reconnect needlessly during a lost quorum that has no successor by then.
-- **Test:** `ViewerSessionTest.EdgeInAMinorityZoneRedirectsAViewerThatCannotHedge`, seen to fail without either part of the fix.
+- **Test:** `NativeSessionTest.EdgeInAMinorityZoneRedirectsAViewerThatCannotHedge`, seen to fail without either part of the fix.

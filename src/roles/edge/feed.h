@@ -36,6 +36,8 @@ struct FeedStatus {
   bool may_be_cut_off = false;
   /// The feed reads a provisional last copy of a live channel, whose leader another edge may reach.
   bool may_be_behind = false;
+  /// That suspicion has lasted too long for the viewers that cannot hedge.
+  bool is_probably_cut_off = false;
   /// The feed is incomplete, and no copy of its log remains.
   bool is_lost = false;
 

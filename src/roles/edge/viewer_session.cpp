@@ -40,6 +40,7 @@ ViewerSession::ViewerSession(ViewerContext& context, uint64_t id, std::unique_pt
       writer_(context, *connection_, origin),
       id_(id),
       can_switch_(origin == ViewerOrigin::browser),
+      is_internal_(origin == ViewerOrigin::internal),
       transition_time_(context.runtime.get_observed_time()),
       timer_(context.runtime.create_timer([this] { handle_timer(); })) {
   connection_->set_max_body_size(max_request_size);
@@ -223,7 +224,8 @@ bool ViewerSession::read_feed() {
   const FeedStatus& status = feed_->get_status();
   const bool has_successor = status.successor != ChannelId::none && !request_.pin_incarnation;
   // No edge reaches the mergers of a lost incarnation, so its viewers wait here for the successor.
-  if (status.is_cut_off && !has_successor) {
+  if ((status.is_cut_off || (status.is_probably_cut_off && !can_switch_ && !is_internal_)) &&
+      !has_successor) {
     ++context_.counters.cut_off_viewer_count;
     redirect_viewer("this edge cannot reach the channel's mergers");
     return false;

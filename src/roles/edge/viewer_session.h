@@ -95,6 +95,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   /// WatchAccepted has been sent for the current incarnation.
   bool is_accepted_ = false;
   bool can_switch_;
+  /// An error costs the HLS packager more than a reconnect.
+  const bool is_internal_;
   bool is_admitted_ = false;
   bool has_changed_incarnation_ = false;
 

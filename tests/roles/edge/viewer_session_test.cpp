@@ -386,25 +386,27 @@ TEST_P(ViewerSessionTest, CutOffEdgeWithAStaleViewReleasesItsViewers) {
   EXPECT_LT(recording.get_longest_gap(), 600ms);
 }
 
-TEST_P(ViewerSessionTest, EdgeInAMinorityZoneRedirectsAViewerThatCannotHedge) {
+TEST_F(NativeSessionTest, EdgeInAMinorityZoneRedirectsAViewerThatCannotHedge) {
   const EdgeNode& other_edge = add_edge();
-  Runtime& runtime =
-      protocol == ViewerProtocol::native ? static_cast<Runtime&>(viewer_host) : browser_runtime;
-  const std::unique_ptr<Connection> connection = runtime.connect(edge.address);
-  std::optional<Error> error;
-  connection->set_handlers({.on_frame =
-                                [&](const Frame& frame) {
-                                  dispatch_frame<Error>(frame, [&](const Error& item) { error = item; });
-                                },
-                            .on_close = [](const std::string&) {}});
-  connection->send(WatchRequest{.channel = "news", .language = "es"});
-  simulation.run_for(1s);
-  ASSERT_FALSE(error);
-  view.is_coordinator_reachable = false;
-  for (const size_t index : {0, 1}) simulation.get_network().partition(*edge.host, *merger_hosts[index]);
-  simulation.run_for(1500ms);
-  ASSERT_TRUE(error);
-  EXPECT_EQ(error->redirect, other_edge.address);
+  for (const auto& [has_coordinator, max_gap] : {std::pair(true, 1700ms), std::pair(false, 1200ms)}) {
+    const std::unique_ptr<Connection> connection = viewer_host.connect(edge.address);
+    std::optional<Error> error;
+    connection->set_handlers({.on_frame =
+                                  [&](const Frame& frame) {
+                                    dispatch_frame<Error>(frame, [&](const Error& item) { error = item; });
+                                  },
+                              .on_close = [](const std::string&) {}});
+    connection->send(WatchRequest{.channel = "news", .language = "es"});
+    simulation.run_for(1s);
+    ASSERT_FALSE(error);
+    view.is_coordinator_reachable = has_coordinator;
+    for (const size_t index : {0, 1}) simulation.get_network().partition(*edge.host, *merger_hosts[index]);
+    simulation.run_for(max_gap);
+    ASSERT_TRUE(error) << "has_coordinator=" << has_coordinator;
+    EXPECT_EQ(error->redirect, other_edge.address);
+    simulation.get_network().heal_partitions();
+    simulation.run_for(10s);
+  }
 }
 
 TEST_P(ViewerSessionTest, ResumingViewersDoNotWaitForTheJoinPointOfANewFeed) {
