@@ -5,5 +5,4 @@
 - **Cause:** The settings lived in the name's last entry, which was removed then, or as soon as a later start began, even one that failed.
 - **Fix:** An expired entry whose settings restrict a publisher stays until a later incarnation has started, or an operator ends or stops the channel. It holds no log and reserves nothing.
 - **Cost:** Such names stay listed as ended. Beyond 10,000 of them the oldest is removed with an event, so that a backend that creates a name per show cannot fill the directory.
-  A restore from a merger's view still loses the settings of an expired entry.
 - **Test:** `BroadcastConfigTest.OperatorsSettingsOutlastStreamsUntilTheOperatorEndsThem` and `OperatorsSettingsOutlastAnInterruptedBroadcastAndAFailedStart`, both seen to fail without the fix.

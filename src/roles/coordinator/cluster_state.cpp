@@ -241,6 +241,11 @@ void ClusterState::restore_snapshot(const DirectoryUpdate& snapshot, bool keeps_
     if (can_be_allowed && !keeps_all_blocks) restore_block(block);
   }
   std::ranges::for_each(restored_blocks, restore_block);
+  // Only ingests know the entries that keep an operator's settings, and they may have restarted.
+  std::vector<ChannelEntry> expired_entries;
+  for (const auto& [id, channel] : view_.get_channels()) {
+    if (channel.is_expired) expired_entries.push_back(channel);
+  }
   while (!view_.get_channels().empty()) remove_channel(view_.get_channels().begin()->first);
   while (!view_.get_nodes().empty()) remove_node(view_.get_nodes().begin()->first);
   for (NodeEntry node : snapshot.nodes) {
@@ -248,6 +253,9 @@ void ClusterState::restore_snapshot(const DirectoryUpdate& snapshot, bool keeps_
     put_node(node);
   }
   for (const ChannelEntry& channel : snapshot.channels) put_channel(channel);
+  for (const ChannelEntry& channel : expired_entries) {
+    if (view_.find_channel(channel.id) == nullptr) put_channel(channel);
+  }
   next_channel_id_ = std::max(next_channel_id_, snapshot.next_channel_id);
 }
 

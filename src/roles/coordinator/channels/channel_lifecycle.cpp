@@ -49,13 +49,24 @@ bool restricts_publisher(const ClusterPolicy& policy, const OperatorSettings& cr
          created.max_kbps != PerSource<uint32_t>{} || has_own_private_stage;
 }
 
+/// An earlier entry of the name can outlast `channel`, and its settings would then apply again.
+bool replaces_settings(const ClusterState& state, const ChannelEntry& channel) {
+  const auto& channels = state.get_view().get_channels();
+  return std::any_of(channels.begin(), channels.lower_bound(channel.id), [&](const auto& item) {
+    const ChannelEntry& earlier = item.second;
+    return earlier.name == channel.name && earlier.config &&
+           get_operator_settings(&earlier, earlier.config->request.format) != OperatorSettings{};
+  });
+}
+
 bool keeps_operator_settings(const ClusterState& state, const ChannelEntry& channel) {
   // A later incarnation has inherited them, but its start may still be withdrawn.
   const ChannelEntry& latest = *state.get_view().find_channel_by_name(channel.name);
   if (!channel.config || (latest.id != channel.id && latest.state != ChannelState::starting)) return false;
   const OperatorSettings created = get_operator_settings(&channel, channel.config->request.format);
   return restricts_publisher(state.get_policy(), created, *channel.config) ||
-         (awaits_publisher(state, channel) && created != OperatorSettings{});
+         (awaits_publisher(state, channel) && created != OperatorSettings{}) ||
+         replaces_settings(state, channel);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "base/core/timing.h"
 #include "roles/coordinator/channels/quorum_loss.h"
+#include "roles/coordinator/pipelines/node_compatibility.h"
 #include "roles/coordinator/placement/evacuation.h"
 
 namespace tracksplit {
@@ -50,6 +51,11 @@ std::optional<std::string> NodeRegistry::register_node(NodeEntry node, Duration 
   const NodeEntry* previous = state_.get_view().find_node(node.id);
   if (previous == nullptr && nodes.size() >= max_node_count) {
     return fmt::format("the cluster has max_node_count={}", max_node_count);
+  }
+  if (!state_.get_view().get_channels().empty() && may_lack_log_support(node, nodes)) {
+    return fmt::format(
+        "merger {:?} has protocol_version={} and cannot apply the logs of the other mergers; upgrade it",
+        node.name, node.protocol_version);
   }
   if (previous != nullptr && previous->role != node.role) {
     return fmt::format("node_id={:x} is registered with another role", to_integer(node.id));

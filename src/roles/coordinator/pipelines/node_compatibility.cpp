@@ -13,6 +13,8 @@ namespace {
 constexpr uint16_t min_subtitle_version = 3;
 /// Earlier mergers would put the captions into other bundles.
 constexpr uint16_t min_caption_wait_version = 4;
+/// Earlier mergers cannot apply a log that repeats frames or keeps them through a pause.
+constexpr uint16_t min_retained_frame_version = 4;
 
 bool has_earlier_node(const std::map<NodeId, NodeEntry>& nodes, Role role, uint16_t version) {
   return std::ranges::any_of(nodes, [&](const auto& item) {
@@ -31,6 +33,12 @@ void remove_bundled_subtitles(PipelineConfig& pipeline) {
 }
 
 }  // namespace
+
+bool may_lack_log_support(const NodeEntry& node, const std::map<NodeId, NodeEntry>& nodes) {
+  return node.role == Role::merger && node.protocol_version < min_retained_frame_version &&
+         !has_earlier_node(nodes, Role::merger, min_retained_frame_version) &&
+         has_earlier_node(nodes, Role::merger, UINT16_MAX);
+}
 
 ChannelConfig expand_request_for_nodes(const ChannelRequest& request, std::vector<PipelineConfig> pipelines,
                                        Duration retention, const std::map<NodeId, NodeEntry>& nodes) {

@@ -129,6 +129,23 @@ TEST_F(BroadcastConfigTest, OperatorsSettingsDoNotProlongTheRetention) {
   EXPECT_TRUE(get_view().get_channels().empty());
 }
 
+TEST_F(BroadcastConfigTest, ReplacedSettingsDoNotReturnWhenTheirEntryOutlastsTheNextOne) {
+  policy_.retention = 50s;
+  start_cluster(3);
+  ChannelRequest delayed = request;
+  delayed.playout_delay = 30s;
+  for (const ChannelRequest& created : {delayed, request}) {
+    ASSERT_EQ(execute_request({AdminAction::create_channel, "news", created}), AdminOutcome::ok);
+    end_stream();
+  }
+  simulation_.run_for(70s);
+  EXPECT_EQ(
+      get_operator_settings(get_view().find_channel_by_name("news"), request.format).settings.playout_delay,
+      0s);
+  simulation_.run_for(20s);
+  EXPECT_TRUE(get_view().get_channels().empty());
+}
+
 TEST_F(BroadcastConfigTest, CreatedChannelWithoutRestrictionsIsRemoved) {
   policy_.retention = 5s;
   start_cluster(3);

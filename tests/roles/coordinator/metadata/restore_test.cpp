@@ -67,6 +67,46 @@ class RestoreTest : public ControlPlaneTest {
   bool is_revoked(const std::string& id) const { return get_view().is_blocked(BlockKind::credential, id); }
 };
 
+class IdleSettingsRestoreTest : public RestoreTest {
+ protected:
+  void SetUp() override {
+    policy_.retention = 1s;
+    start_cluster(3);
+    ChannelRequest request = make_request("idle");
+    request.playout_delay = 1s;
+    ASSERT_EQ(execute_request({AdminAction::create_channel, "idle", request}), AdminOutcome::ok);
+    edit_report_ = [](ChannelReport& report) { report.is_ended = report.channel == ChannelId{1}; };
+    refresh_reports();
+    simulation_.run_for(5s);
+  }
+
+  void expect_restored_settings() {
+    simulation_.run_for(10s);
+    wait_for_nodes();
+    EXPECT_EQ(get_view().get_channels().at(start_channel("idle")).config.value().request.playout_delay, 1s);
+  }
+};
+
+TEST_F(IdleSettingsRestoreTest, IngestThatReportsLastHasThem) {
+  for (TestCoordinator& coordinator : coordinators_)
+    simulation_.get_network().partition(coordinator.host, ingest_->host);
+  replace_store({});
+  simulation_.run_for(1200ms);
+  simulation_.get_network().heal_partitions();
+  expect_restored_settings();
+}
+
+TEST_F(IdleSettingsRestoreTest, BackupHasThem) {
+  const MemoryStoreState backup = store_state_;
+  start_channel("other");
+  simulation_.run_for(2s);
+  kill_node(*ingest_);
+  replace_store(backup);
+  simulation_.run_for(10s);
+  start_node(*ingest_);
+  expect_restored_settings();
+}
+
 TEST_F(RestoreTest, BackupAtAFullRestartIsRepairedFromTheMergersDisks) {
   execute_command(AdminAction::revoke_credential, "allowed-later");
   const MemoryStoreState backup = store_state_;

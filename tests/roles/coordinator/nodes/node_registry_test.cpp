@@ -1,3 +1,5 @@
+#include "roles/coordinator/nodes/node_registry.h"
+
 #include "roles/coordinator/control_plane_fixture.h"
 
 namespace tracksplit {
@@ -7,6 +9,23 @@ class NodeRegistryTest : public ControlPlaneTest {
  protected:
   NodeState get_state(const TestNode& node) const { return get_view().get_nodes().at(node.entry.id).state; }
 };
+
+TEST_F(NodeRegistryTest, EarlierMergerIsRefusedOnceLogsMayHaveRecordsThatItCannotApply) {
+  const auto make_merger = [](uint64_t id, uint16_t version) {
+    return NodeEntry{
+        .id = NodeId{id}, .role = Role::merger, .name = std::to_string(id), .protocol_version = version};
+  };
+  const auto find_rejection = [&](uint16_t other_version, std::vector<ChannelEntry> channels) {
+    ClusterState state(policy_, {.is_snapshot = true,
+                                 .nodes = {make_merger(1, 4), make_merger(2, other_version)},
+                                 .channels = std::move(channels)});
+    return NodeRegistry(state).register_node(make_merger(3, 3), 0s);
+  };
+  const ChannelEntry channel{.id = ChannelId{1}, .name = "news", .replicas = {NodeId{1}, NodeId{2}}};
+  EXPECT_NE(find_rejection(4, {channel}).value_or("").find("upgrade"), std::string::npos);
+  EXPECT_EQ(find_rejection(3, {channel}), std::nullopt);
+  EXPECT_EQ(find_rejection(4, {}), std::nullopt);
+}
 
 TEST_F(NodeRegistryTest, MergersThatReturnLastAfterALongOutageAreNotLost) {
   policy_.lost_timeout = 20s;
