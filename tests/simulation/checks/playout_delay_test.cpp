@@ -143,7 +143,7 @@ TEST_P(PlayoutDelayTest, ElectionDoesNotRestartTheDelayOfReleasedBundles) {
                         {.addresses = get_cluster().list_client_addresses(Role::edge),
                          .channel = "news",
                          .cursor = Cursor{ChannelId{1}, 0}},
-                        {.on_finished = [&](std::optional<Error> error) { is_finished = !error; }});
+                        {.on_finished = [&](const std::optional<Error>& error) { is_finished = !error; }});
   run_for(3s);
   EXPECT_TRUE(is_finished);
   finish_run();
