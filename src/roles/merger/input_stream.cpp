@@ -439,6 +439,18 @@ SourceTime InputStream::get_timestamp_limit() const {
   return has_unit() ? find_reservation_end(*get_last_timestamp()) : SourceTime::max();
 }
 
+Duration InputStream::get_silence_timeout(Source source) const {
+  if (input_.sources[source].has_session_unit) return silence_timeout;
+  const auto& previous = timeline_.previous_end.last_timestamps;
+  const std::optional<SourceTime> running_end = previous[get_other_source(source)];
+  const bool was_silent = input_.session_id == timeline_.session_id && running_end &&
+                          previous[source] < *running_end - silence_timeout;
+  // A gap ends the wait for the reference frames.
+  if (!was_silent || runtime_.now() < publisher_->reference_deadline) return start_timeout;
+  // The silence continues from the previous incarnation until a unit arrives, even a rejected one.
+  return activity_[source].last_arrival_time == Instant() ? 0us : silence_timeout;
+}
+
 void InputStream::log_gap_of_other_source(Source source, SourceTime timestamp, Duration elapsed) {
   const Source other = get_other_source(source);
   const SourceState& other_state = input_.sources[other];
@@ -446,7 +458,7 @@ void InputStream::log_gap_of_other_source(Source source, SourceTime timestamp, D
   silence +=
       std::min(elapsed, std::max(max_silence_step, state_.get_config().request.rates[source].unit_interval));
   // A source with a low rate is not silent between two of its units.
-  const bool is_silent = silence > std::max(other_state.has_session_unit ? silence_timeout : start_timeout,
+  const bool is_silent = silence > std::max(get_silence_timeout(other),
                                             2 * state_.get_config().request.rates[other].unit_interval);
   if (!is_silent && !other_state.last_timestamp) return;
   log_gap(other, timestamp - (is_silent ? gap_margin : max_source_lag));

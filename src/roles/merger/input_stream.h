@@ -144,6 +144,8 @@ class InputStream {
   /// Does nothing if the log already rules out the units before `until`.
   void log_gap(Source source, SourceTime until);
   void append_gap(Source source, SourceTime until);
+  /// How long the other source may run alone before `source` counts as silent.
+  Duration get_silence_timeout(Source source) const;
   void log_gap_of_other_source(Source source, SourceTime timestamp, Duration elapsed);
   /// Lets the last unit of each source form a bundle without a later unit of the other.
   void log_gaps_after_last_units();
