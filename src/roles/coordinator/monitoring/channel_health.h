@@ -63,6 +63,10 @@ class ChannelHealth {
   /// Returns one sentence with the cause of a current problem.
   std::string explain_problem(ChannelProblem problem, const ChannelConfig& config) const;
 
+  /// Whether a delay of this length still holds back the last reported input.
+  bool is_input_delayed(Duration delay, Instant now) const {
+    return output_time_ && now - input_time_ < delay;
+  }
   /// Zero while three replicas run.
   Duration get_under_replication_time(Instant now) const {
     return now - under_replication_start_.value_or(now);

@@ -86,7 +86,12 @@ ReplicaHealth ChannelMonitor::assess_replicas(const ChannelEntry& channel) const
 
 void ChannelMonitor::check_channels(Instant now) {
   const DirectoryView& view = state_.get_view();
-  std::erase_if(healths_, [&](const auto& item) { return !is_live(view.find_channel(item.first)); });
+  std::erase_if(healths_, [&](const auto& item) {
+    const ChannelEntry* channel = view.find_channel(item.first);
+    if (channel == nullptr || !channel->config) return true;
+    return !is_live(channel) &&
+           !item.second.is_input_delayed(compute_max_viewer_delay(*channel->config), now);
+  });
   std::erase_if(viewer_reports_,
                 [&](const auto& item) { return now - item.second.time > max_normal_interruption; });
   std::erase_if(incidents_, [&](const auto& item) {
@@ -213,12 +218,11 @@ std::optional<uint32_t> ChannelMonitor::get_viewer_count(const ChannelEntry& cha
 const char* ChannelMonitor::get_condition(const ChannelEntry& channel) const {
   if (channel.is_stopped && state_.get_view().get_blocks().contains({BlockKind::channel, channel.name}))
     return "stopped";
-  const Instant state_time = state_.get_status(channel.id).state_time;
-  const bool precedes_election = state_time == Instant();
-  if (channel.state == ChannelState::ended && !channel.is_stopped && channel.config) {
-    const Duration delay = compute_max_viewer_delay(*channel.config);
-    // The time of an end before the election is unknown.
-    if (precedes_election ? delay > 0us && get_viewer_count(channel) > 0U : state_.now() - state_time < delay)
+  const bool precedes_election = state_.get_status(channel.id).state_time == Instant();
+  if (channel.state == ChannelState::ended && !channel.is_stopped && channel.config &&
+      compute_max_viewer_delay(*channel.config) > 0us) {
+    // The time of the last input before the election is unknown.
+    if (precedes_election ? get_viewer_count(channel) > 0U : healths_.contains(channel.id))
       return "playing_out";
   }
   if (channel.state != ChannelState::live) return channel_state_names.at(to_integer(channel.state));

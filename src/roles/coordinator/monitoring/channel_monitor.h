@@ -52,6 +52,7 @@ class ChannelMonitor {
   void announce_changes(const ChannelEntry& channel, const ChannelHealth& health, Instant now);
 
   ClusterState& state_;
+  /// Of live channels, and of others while their delay holds output.
   std::map<ChannelId, ChannelHealth> healths_;
   /// The recent reports of ended channels, by edge.
   std::map<std::pair<ChannelId, NodeId>, ViewerReport> viewer_reports_;

@@ -162,6 +162,19 @@ TEST_F(EventsTest, AnEndedChannelKeepsItsViewersDuringThePlayoutDelay) {
   EXPECT_EQ(status["gauges"]["cluster_viewer_count"], 0);
 }
 
+TEST_F(EventsTest, AChannelThatEndsAfterALongPauseHasNothingToPlayOut) {
+  start_cluster(3);
+  ChannelRequest request = make_request("news");
+  request.playout_delay = 20s;
+  open_channel(request);
+  output_activity_.input_age = output_activity_.output_age = 21s;
+  simulation_.run_for(2s);
+  edit_report_ = [](ChannelReport& report) { report.is_ended = true; };
+  refresh_reports();
+  simulation_.run_for(1s);
+  EXPECT_EQ(get_status("news")["channels"][0]["condition"], "ended");
+}
+
 TEST_F(EventsTest, AStoppedChannelIsReportedAsStopping) {
   start_cluster(3);
   start_channel("news");
