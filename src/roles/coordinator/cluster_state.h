@@ -80,8 +80,6 @@ struct ChannelStatus {
   NodeId lagging_voter = NodeId::none;
   Instant lagging_since;
   std::vector<NodeId> backfilling_voters;
-  /// The mergers that have reported the end of their copy of ChannelEntry::unconfirmed_predecessor.
-  std::set<NodeId> timeline_end_reporters;
   Instant state_time;
   /// For how long since its end viewers could not read all of the output. The retention does not count it.
   Duration unavailable_time{};

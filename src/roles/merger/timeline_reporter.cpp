@@ -28,7 +28,7 @@ void TimelineReporter::send_report(const StoredLog& log, Directory& directory, I
   if (!end_) return;
   TimelineEnd merged = latest->previous_end;
   merged.merge_from(*end_);
-  if (merged == latest->previous_end && latest->unconfirmed_predecessor != log.get_channel()) {
+  if (merged == latest->previous_end) {
     next_report_time_ = Instant::max();
   } else {
     directory.report_timeline_end(log.get_channel(), *end_);

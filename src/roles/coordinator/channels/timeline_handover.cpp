@@ -52,16 +52,8 @@ void record_timeline_end(ClusterState& state, NodeId merger, ChannelId channel, 
   if (!latest.is_continuation_of(channel)) return;
   ChannelEntry updated = latest;
   updated.previous_end.merge_from(end);
-  if (updated.unconfirmed_predecessor == channel) {
-    std::set<NodeId>& reporters = state.get_status(latest.id).timeline_end_reporters;
-    reporters.insert(merger);
-    // Any two members may have committed a takeover that the others lack.
-    const auto is_silent = [&](NodeId member) { return !reporters.contains(member); };
-    if (std::ranges::count_if(entry->replicas, is_silent) +
-            std::ranges::count_if(entry->retiring, is_silent) <
-        2)
-      updated.unconfirmed_predecessor = ChannelId::none;
-  }
+  // This confirms no session: the replica may be outdated, and the leader may have started at the floor
+  // already.
   if (updated != latest) state.put_channel(std::move(updated));
 }
 
