@@ -5,4 +5,4 @@
 - **Cause:** Only ingests keep expired entries, and the restore replaced the store's entries with the view of any node.
 - **Fix:** It adds the expired entries of the newest view of an ingest, and keeps those of the store.
 - **Cost:** A backup can bring back settings that `channel end` has lifted since. They are still lost if neither the store nor a running ingest has the expired entry.
-- **Test:** `IdleSettingsRestoreTest`, both seen to fail without the fix.
+- **Test:** `IdleSettingsRestoreTest.IngestThatReportsLastHasThem` and `BackupHasThem`, both seen to fail without the fix. `MergersHaveThem` is the expected failure of what remains.
