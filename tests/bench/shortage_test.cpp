@@ -16,7 +16,8 @@ std::vector<ChannelService> make_services(size_t count) {
                         .first_incarnation = static_cast<ChannelId>(index + 1),
                         .keyframe_interval = 2s,
                         .stop_time = 60s,
-                        .late_intervals = {{}}});
+                        .late_intervals = {{}},
+                        .overdue_intervals = {{}}});
     services.back().record_nodes(Role::merger, {"merger"});
   }
   return services;
@@ -92,6 +93,17 @@ TEST(Shortage, AllowsAnEndOnlyAfterTenSecondsOfRecentSuspensionAndDuringTheStarv
   EXPECT_THAT(check_end({{40s}}, {38s, 47s}), ElementsAre(Key("premature_end")));
 }
 
+TEST(Shortage, WithoutAStarvationOnlyAFullDiskEndsAChannelAtOnce) {
+  for (const bool is_disk_full : {false, true}) {
+    std::vector<ChannelService> services = make_services(1);
+    services[0].forced_end_time = 20s;
+    services[0].was_ended_by_full_disk = is_disk_full;
+    ViolationLog violations;
+    check_suspensions(services, {}, violations);
+    EXPECT_EQ(count_violations(violations).contains("premature_end"), !is_disk_full);
+  }
+}
+
 TEST(Shortage, ReportsASuspensionThatNeitherEndsTheChannelNorEndsWithTheStarvation) {
   const auto check_suspension = [](TimeInterval suspension, TimeInterval starvation) {
     std::vector<ChannelService> services = make_services(1);
@@ -108,7 +120,7 @@ TEST(Shortage, ReportsASuspensionThatNeitherEndsTheChannelNorEndsWithTheStarvati
 TEST(Shortage, ReportsASuspensionThatStartsAlthoughNoUnitIsLate) {
   const auto check_outcome = [](Duration send_time, Duration outcome_time, size_t channel_index) {
     std::vector<ChannelService> services = make_services(2);
-    for (ChannelService& service : services) service.late_intervals.clear();
+    for (ChannelService& service : services) service.late_intervals = service.overdue_intervals = {};
     services[1].suspensions = {{10s, 14s}, {15s, 18s}};
     services[channel_index].record_outcome(send_time, outcome_time);
     return check_services(services);
@@ -116,6 +128,7 @@ TEST(Shortage, ReportsASuspensionThatStartsAlthoughNoUnitIsLate) {
   EXPECT_THAT(check_outcome(9s, 10'500ms, 0), IsEmpty());
   EXPECT_THAT(check_outcome(8'500ms, 12s, 1), IsEmpty());
   EXPECT_THAT(check_outcome(9'500ms, 9'900ms, 0), ElementsAre(Key("needless_suspension")));
+  EXPECT_THAT(check_outcome(9'100ms, 10s, 0), ElementsAre(Key("needless_suspension")));
   EXPECT_THAT(check_outcome(2s, 4s, 0), ElementsAre(Key("needless_suspension")));
   // The suspension itself has delayed these outcomes.
   EXPECT_THAT(check_outcome(9'600ms, 12s, 1), ElementsAre(Key("needless_suspension")));

@@ -235,8 +235,10 @@ void ChannelLoad::handle_publisher_finished(const std::optional<Error>& error) {
   if (error && admission_time_) {
     ++measurements_.ended_channel_count;
     context_.recorder.last_eviction_time = now;
-    cluster.update_service(channel_.get_index(),
-                           [&](ChannelService& service) { service.forced_end_time = now; });
+    cluster.update_service(channel_.get_index(), [&](ChannelService& service) {
+      service.forced_end_time = now;
+      service.was_ended_by_full_disk = error->message.ends_with(" is full");
+    });
     ledger_.record_eviction(*error, cluster.may_end_channel(channel_, now));
   } else if (error) {
     raise_maximum(measurements_.admission_delay, now - channel_.get_start_time());

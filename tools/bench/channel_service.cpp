@@ -15,11 +15,14 @@ void ChannelService::record_suspension(bool is_now_suspended, Duration now) {
 
 void ChannelService::record_outcome(Duration send_time, Duration now) {
   const auto suspension = std::ranges::upper_bound(suspensions, send_time, {}, &TimeInterval::end);
-  const TimeInterval late{send_time + min_late_delay,
-                          suspension == suspensions.end() ? now : suspension->start};
-  if (late.start > late.end) return;
-  if (late_intervals.empty() || late_intervals.back().end < late.start) late_intervals.push_back(late);
-  late_intervals.back().end = std::max(late_intervals.back().end, late.end);
+  const Duration end = suspension == suspensions.end() ? now : suspension->start;
+  const auto add_interval = [end](std::vector<TimeInterval>& intervals, Duration start) {
+    if (start > end) return;
+    if (intervals.empty() || intervals.back().end < start) intervals.push_back({start, end});
+    intervals.back().end = std::max(intervals.back().end, end);
+  };
+  add_interval(late_intervals, send_time + min_late_delay);
+  add_interval(overdue_intervals, send_time + min_overdue_delay);
 }
 
 void ChannelService::record_nodes(Role role, const NodeNames& nodes) {

@@ -22,7 +22,9 @@ struct TimeInterval {
 
 /// What the publisher of one admitted channel was told, and which nodes carried the channel.
 struct ChannelService {
-  /// A deep shortage must be met this early, because the units in flight still take over a second.
+  /// The least delay at which the guarantees allow a suspension.
+  static constexpr Duration min_overdue_delay = max_resume_time / 2;
+  /// Enough to suspend channels again that have just resumed as a test for spare capacity.
   static constexpr Duration min_late_delay = max_resume_time / 4;
 
   /// A notice may repeat the previous one.
@@ -51,10 +53,14 @@ struct ChannelService {
   Duration stop_time{};
   /// When the cluster ended the channel for lack of capacity.
   std::optional<Duration> forced_end_time;
+  /// Such an end needs no suspension.
+  bool was_ended_by_full_disk = false;
   std::vector<TimeInterval> suspensions;
   /// The times at which a unit had waited for its outcome for at least min_late_delay. A wait counts
   /// only up to the notice of a suspension.
   std::vector<TimeInterval> late_intervals;
+  /// The same for min_overdue_delay.
+  std::vector<TimeInterval> overdue_intervals;
   /// The nodes that carried the channel at any time, and those that always did.
   NodeNames used_nodes;
   std::map<Role, NodeNames> permanent_nodes;

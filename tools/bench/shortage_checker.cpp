@@ -57,8 +57,9 @@ void check_order(const ChannelService& channel, std::span<const ChannelService> 
   }
 }
 
-/// Returns how long before `time` the latest starvation ended.
+/// Returns how long before `time` the latest starvation ended. Without any, the shortage has no known end.
 Duration get_time_since_starvation(std::span<const Starvation> starvations, Duration time) {
+  if (starvations.empty()) return 0us;
   Duration end{};
   for (const auto& [node, interval, role] : starvations) {
     if (interval.start <= time) end = std::max(end, std::min(interval.end, time));
@@ -104,21 +105,25 @@ void check_end(ChannelService channel, Duration end_time, std::span<const Starva
 /// move on weaker evidence.
 void check_suspension_causes(std::span<const ChannelService> channels, ViolationLog& violations) {
   std::multimap<Duration, std::pair<Duration, const ChannelService*>> suspensions;
-  std::vector<TimeInterval> late_intervals;
   for (const ChannelService& channel : channels) {
     for (const auto& [start, end] : channel.suspensions)
       suspensions.insert({start, {std::min(end, channel.get_end_time()), &channel}});
-    late_intervals.insert(late_intervals.end(), channel.late_intervals.begin(), channel.late_intervals.end());
   }
   Duration previous_end = Duration::min();
   for (const auto& [start, suspension] : suspensions) {
     const auto is_near = [time = start](const TimeInterval& late) {
       return late.start <= time + max_resume_time && late.end >= time - max_resume_time;
     };
-    if (start - max_resume_time > previous_end && std::ranges::none_of(late_intervals, is_near)) {
-      violations.add(Violation::needless_suspension, suspension.second->name,
-                     "was suspended at {} ms although no unit of any channel was {} ms late", start / 1ms,
-                     ChannelService::min_late_delay / 1ms);
+    const bool follows_resumption = start - max_recovery_time <= previous_end;
+    const auto is_late = [&](const ChannelService& channel) {
+      return std::ranges::any_of(follows_resumption ? channel.late_intervals : channel.overdue_intervals,
+                                 is_near);
+    };
+    if (start - max_resume_time > previous_end && std::ranges::none_of(channels, is_late)) {
+      violations.add(
+          Violation::needless_suspension, suspension.second->name,
+          "was suspended at {} ms although no unit of any channel was {} ms late", start / 1ms,
+          (follows_resumption ? ChannelService::min_late_delay : ChannelService::min_overdue_delay) / 1ms);
     }
     previous_end = std::max(previous_end, suspension.first);
   }
@@ -162,7 +167,7 @@ std::optional<double> count_survivors(std::span<const ChannelService> channels,
 
 void check_suspensions(std::span<const ChannelService> channels, std::span<const Starvation> starvations,
                        ViolationLog& violations) {
-  if (!starvations.empty()) check_suspension_causes(channels, violations);
+  check_suspension_causes(channels, violations);
   for (const ChannelService& channel : channels) {
     // A channel that exceeds its reservation is last in the order, and if the excess is large it is ended
     // without a shortage.
@@ -173,9 +178,9 @@ void check_suspensions(std::span<const ChannelService> channels, std::span<const
     }
     // Any of its nodes may be short if it has taken over the work of a failed one.
     check_order(channel, channels, nodes.empty() ? channel.used_nodes : nodes, violations);
-    if (starvations.empty()) continue;
     check_durations(channel, starvations, violations);
-    if (channel.forced_end_time) check_end(channel, *channel.forced_end_time, starvations, violations);
+    if (channel.forced_end_time && !channel.was_ended_by_full_disk)
+      check_end(channel, *channel.forced_end_time, starvations, violations);
   }
 }
 

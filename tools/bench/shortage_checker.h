@@ -18,9 +18,9 @@ struct Starvation {
   Role role = Role::merger;
 };
 
-/// Reports each channel that was interrupted while a lower one on the same nodes was served. With
-/// `starvations`, it also reports a suspension that started although no unit was late or that lasted too
-/// long, and an end that came before 10 s of suspension or after the starvations.
+/// Reports each channel that was interrupted while a lower one on the same nodes was served. It also
+/// reports a suspension that started although no unit was late or that lasted too long, and an end that came
+/// before 10 s of suspension or after the starvations.
 void check_suspensions(std::span<const ChannelService> channels, std::span<const Starvation> starvations,
                        ViolationLog& violations);
 
