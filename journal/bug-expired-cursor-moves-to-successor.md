@@ -5,4 +5,4 @@
 - **Cause:** Every error of a feed moved a viewer to the successor.
 - **Fix:** While the incarnation is in the directory, the viewer gets `cursor_expired`. Afterwards the edge cannot tell whether the cursor was at the end, and still moves it.
 - **Cost:** Such a viewer must start again without a cursor.
-- **Test:** `ViewerSessionTest.ExpiredCursorIsNotMovedToTheSuccessor`.
+- **Test:** `ViewerSessionTest.ExpiredCursorIsNotMovedToTheSuccessor`. The named test failed with the fix disabled.

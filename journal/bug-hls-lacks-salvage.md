@@ -7,4 +7,4 @@
 - **Fix:** The packager reads the live salvage. From the bundle at which edges may differ, it names parts and segments by their checksum, and so can complete
   the last segment. The video follows an output without a delay. An edge without a merger answers 503.
 - **Cost:** An edge that stopped at another bundle answers 404 for those last files, and they have no preload hint.
-- **Test:** `HlsStreamTest.CompleteSegmentsHoldTheSalvageAndNoNameHasTwoContents`.
+- **Test:** `HlsStreamTest.CompleteSegmentsHoldTheSalvageAndNoNameHasTwoContents`. The named test failed with the fix disabled.

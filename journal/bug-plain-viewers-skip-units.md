@@ -14,4 +14,4 @@
   the live salvage under that id, and resolves cursors into it. The indexes still encode the origin, so each has one content.
 - **Cost:** Such a viewer sees two discontinuities, and the units arrive under another id than their acknowledgement. A successor's id is one higher.
   A client that hedges must check that its new connection is level with its cursor when the salvage starts; one that does not can get a few units twice.
-- **Test:** `LiveSalvageTest` without `accepts_salvage`, and the simulator's profile `plain_viewers`.
+- **Test:** `LiveSalvageTest` without `accepts_salvage`, and the simulator's profile `plain_viewers`. The named test failed with the fix disabled.

@@ -6,4 +6,4 @@
 - **Fix:** After each new subscription, `TimestampGuard` compares the first new unit of each track with the cache. A repeat ends the feed's viewers with `cursor_expired`.
 - **Cost:** A resubscription decodes up to eight bundles per output.
 - **What remains:** An edge without the earlier bundles cannot check a viewer that resumes there.
-- **Test:** `ViewerSessionTest.ViewerGetsAnErrorInsteadOfTheRepeatsOfARolledBackLog`.
+- **Test:** `ViewerSessionTest.ViewerGetsAnErrorInsteadOfTheRepeatsOfARolledBackLog`. The named test failed with the fix disabled.

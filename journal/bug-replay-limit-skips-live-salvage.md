@@ -5,4 +5,4 @@
 - **Cause:** A salvage needs replay feeds, and a session that got none went on as if there were no salvage.
 - **Fix:** Each channel may have the feeds of its salvages beyond `max_replay_count`. Past that allowance the viewer gets a retryable error.
 - **Cost:** An edge can briefly hold more replay feeds than configured.
-- **Test:** `LiveSalvageTest.EdgeAtItsReplayLimitStillSendsTheSalvage`.
+- **Test:** `LiveSalvageTest.EdgeAtItsReplayLimitStillSendsTheSalvage`. The named test failed with the fix disabled.

@@ -7,4 +7,4 @@
   before them serves its output and salvage, and then `cursor_expired`.
 - **Cost:** One more directory write per lost incarnation.
 - **What remains:** The ingest may fail too, and a viewer may reach the end before the report does. Live viewers move to the successor without an error.
-- **Test:** `LastCopyTest.BestCopyThatLacksAcknowledgedUnitsEndsWithAnError`.
+- **Test:** `LastCopyTest.BestCopyThatLacksAcknowledgedUnitsEndsWithAnError`. The named test failed with the fix disabled.

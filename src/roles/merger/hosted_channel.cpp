@@ -73,7 +73,7 @@ void HostedChannel::follow_role() {
   if (led_term_ == Term{} || (replica_.is_leader() && replica_.get_term() == led_term_)) return;
   spdlog::info("stopped leading: channel={:?} incarnation={} term={}", get_name(), to_integer(get_id()),
                led_term_);
-  led_term_ = Term{};
+  previous_led_term_ = std::exchange(led_term_, Term{});
   rebuild_ = nullptr;
   leader_ = nullptr;
   if (std::exchange(report_, std::nullopt)) directory_.withdraw_report(get_id());
@@ -184,7 +184,7 @@ void HostedChannel::publish_last_copy() {
                                                   driver_.get_work_budget(), clock_, handlers_.request_flush);
   }
   if (!last_copy_->publish(*entry)) return;
-  if (entry->state == ChannelState::live && last_copy_->has_committed_stream_end()) {
+  if (entry->state == ChannelState::live && last_copy_->has_replicated_stream_end(previous_led_term_)) {
     // No publisher is left to report the outage. This is repeated until the entry changes.
     directory_.report_channel({.channel = get_id(), .is_ended = true});
     directory_.withdraw_report(get_id());

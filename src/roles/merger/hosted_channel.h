@@ -105,6 +105,7 @@ class HostedChannel {
   TimelineReporter timeline_reporter_;
 
   Term led_term_{};
+  Term previous_led_term_{};
   std::unique_ptr<LogReplay> rebuild_;
   std::unique_ptr<ChannelLeader> leader_;
   std::unique_ptr<LastCopyReader> last_copy_;

@@ -37,7 +37,7 @@ void LastCopyReader::read_next_chunk() {
             lifetime_.guard_callback([this](const LogSuffix& suffix) {
               is_reading_ = false;
               for (const LogEntry& entry : decode_entries(suffix.entries)) {
-                if (std::holds_alternative<EndRecord>(entry.record)) end_index_ = next_index_;
+                if (std::holds_alternative<EndRecord>(entry.record)) end_entry_ = {entry.term, next_index_};
                 ++next_index_;
                 if (frames_.add_record(log_.get_config(), {}, entry.record)) continue;
                 if (const auto* record = std::get_if<UnitRecord>(&entry.record))

@@ -19,7 +19,11 @@ class LastCopyReader {
   bool publish(const ChannelEntry& entry);
   /// The log holds the regular end of its stream, so no later incarnation continues it.
   bool has_stream_end() const { return has_stream_end_; }
-  bool has_committed_stream_end() const { return has_stream_end_ && end_index_ <= log_.get_commit_index(); }
+  /// A follower may not know of the commit, but its leader had the entry too. `led_term` is the last term
+  /// that this replica has led.
+  bool has_replicated_stream_end(Term led_term) const {
+    return has_stream_end_ && (end_entry_.index <= log_.get_commit_index() || end_entry_.term != led_term);
+  }
   /// The log has changed since this reader was created, so its salvage may lack units.
   bool is_outdated() const { return log_.get_last_entry() != last_entry_; }
 
@@ -33,7 +37,7 @@ class LastCopyReader {
   LogIndex next_index_;
   bool is_reading_ = false;
   bool has_stream_end_ = false;
-  LogIndex end_index_{};
+  EntryId end_entry_;
   FrameLoader frames_;
   std::vector<Unit> packets_;
   std::optional<Salvage> salvage_;

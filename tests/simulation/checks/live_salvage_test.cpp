@@ -98,6 +98,23 @@ TEST_P(LiveSalvageTest, ShowThatHasEndedIsOutputToItsEndWithoutAQuorum) {
   finish_run();
 }
 
+TEST_P(LiveSalvageTest, ShowEndsIfTheQuorumIsLostBeforeAFollowerLearnsOfTheLastCommit) {
+  start_run();
+  size_t end_count = 0;
+  get_cluster().add_entry_observer([&](NodeId, ChannelId, LogIndex, const LogEntry& entry) {
+    end_count += std::holds_alternative<EndRecord>(entry.record);
+  });
+  get_workload().end_stream();
+  const auto has_end = [&] {
+    return std::get<int>(GetParam()) == 0 ? get_workload().is_publisher_finished() : end_count == 3;
+  };
+  ASSERT_TRUE(run->get_simulation().run_until(has_end, 1s));
+  kill_majority();
+  run_for(4s);
+  EXPECT_TRUE(get_live_viewer().is_finished);
+  EXPECT_GT(get_live_viewer().salvage_bundle_count, 2);
+}
+
 using MergerOutageTest = ScriptedRunTest;
 
 TEST_F(MergerOutageTest, BroadcastKeepsItsIncarnationWhileTheMergersStartInTurn) {

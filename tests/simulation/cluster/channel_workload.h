@@ -89,6 +89,7 @@ class ChannelWorkload {
   bool lacks_capacity() const { return lacks_capacity_; }
   /// Admission has refused the channel, which WorkloadOptions::may_be_refused allows.
   bool is_refused() const { return lacks_capacity_ && incarnations_.empty(); }
+  bool is_publisher_finished() const { return is_publisher_finished_; }
   bool is_finished() const;
   /// Reports the clients that have not finished, or else the units that are missing from an output.
   void check_end_state();
