@@ -24,4 +24,4 @@ foreach(browser chromium firefox)
   add_browser_tests(viewer_test.py ${browser} takeover return)
 endforeach()
 add_browser_tests(viewer_test.py chromium edge hls page)
-# dubbing_test.py is run by hand, because a browser that lacks CPU time skips subtitles.
+# dubbing_test.py is run by hand, because it takes 90 s, and a browser that lacks CPU time fails its checks of delay.

@@ -32,7 +32,7 @@ const pollGate = (count) => Array.from({ length: count }, () => mock.timers.tick
 beforeEach(() => {
   mock.timers.enable({ apis: ['setTimeout'] });
   events = [];
-  video = { currentTime: 9, readyState: 4, HAVE_CURRENT_DATA: 2, playbackRate: 1 };
+  video = { currentTime: 9, readyState: 4, HAVE_CURRENT_DATA: 2, playbackRate: 1, played: { length: 1 } };
   hls = { trigger: (event, { type, data }) => events.push(type === 'video' ? `video ${listSampleCounts(data)}` : type ?? event) };
   const replays = new HlsReplays();
   gate = new ReplayGate(video, replays);
@@ -69,6 +69,15 @@ test('discards its deferred appends with the media', () => {
   video.readyState = 0;
   pollGate(1);
   assert.deepEqual(events, ['video 3', 'detach']);
+});
+
+test('skips the video before a distant replay only in a long stall', () => {
+  video.readyState = 1;
+  loadVideo(REPLAY_FRAGMENT);
+  pollGate(100);
+  assert.deepEqual([events, video.currentTime], [['video 3'], 9]);
+  pollGate(200);
+  assert.equal(video.currentTime.toFixed(3), '10.101');
 });
 
 for (const playbackRate of [0, 1]) {

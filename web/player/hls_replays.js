@@ -70,6 +70,9 @@ function findReplays(fragments) {
  * @implements {ReplayQueue}
  */
 export class HlsReplays {
+  /** A segment can have seconds of video before a replay. */
+  maxSkipTime = 0.5;
+
   /** The deferred events of hls.js, each behind the time of the replay that it waits for. @type {(number | (() => void))[]} */
   #queue = [];
 
