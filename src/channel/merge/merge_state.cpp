@@ -121,8 +121,10 @@ void MergeState::drop_released_units() {
       buffers_.drop_frames_before(first, is_history_needed ? buffers_.find_history_start(needed) : first);
       continue;
     }
-    for (const TrackIndex track : replaying_tracks_)
-      first = std::min(first, buffers_.find_replay_start(track, buffers_.get_watermark(track)));
+    if (is_history_needed) {
+      for (const TrackIndex track : replaying_tracks_)
+        first = std::min(first, buffers_.find_replay_start(track, buffers_.get_watermark(track)));
+    }
     buffers_.drop_before(source, first);
   }
 }

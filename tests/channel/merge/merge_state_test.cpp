@@ -151,6 +151,20 @@ TEST(MergeState, NewLeaderHasTheReplayOfAStageWithoutSentences) {
   EXPECT_EQ(restored.get_buffers().find_replay_start(Log::denoise, Position{100}), Position{1});
 }
 
+TEST(MergeState, ReplayOfStoppedAudioDoesNotRetainTheLog) {
+  ChannelConfig config = Log::make_config();
+  config.request = {.format = MediaFormat::h264_aac, .rates = {.audio = {20ms}}};
+  Log log(config);
+  for (int index = 0; index < 10; ++index) log.add_unit(Source::audio, index * 20ms, 20ms);
+  log.append(GapRecord{Source::video, SourceTime(60s)});
+  log.process_all();
+  const LogIndex gap_index = log.state.get_next_index();
+  log.append(GapRecord{Source::audio, SourceTime(61s)});
+  log.add_unit(Source::video, 60s, 40ms, true);
+  log.process_all();
+  EXPECT_GE(log.state.create_checkpoint().replay_from, gap_index);
+}
+
 TEST(MergeState, ReplayOfRealVideoCoversTheHoldTimeOfALostFace) {
   ChannelConfig config = Log::make_config();
   config.request = {.format = MediaFormat::h264_aac, .rates = {.video = {40ms}}};
