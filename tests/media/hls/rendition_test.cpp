@@ -309,6 +309,42 @@ TEST_F(RenditionTest, AudioStaysInSyncOrIsMarkedAtEverySampleRate) {
   }
 }
 
+TEST_F(RenditionTest, AudioOfALowSampleRateIsInSyncAfterAPause) {
+  constexpr Duration packet_duration = 128ms;
+  const std::vector<Unit> packets = directory.generate_units("-f lavfi -i sine=r=8000 -c:a aac -t 2");
+  ASSERT_GT(packets.size(), 12);
+  Duration skew{};
+  for (const Duration pause : {280ms, 320ms, 360ms}) {
+    bundles.clear();
+    for (Unit packet : packets) {
+      packet.timestamp =
+          SourceTime(std::ssize(bundles) * packet_duration + (bundles.size() < 8 ? 0ms : pause));
+      bundles.push_back({.index = bundles.size(), .audio = {.packets = {{.unit = packet}}}});
+    }
+    const std::vector<DecodedFrame> frames = decode_track(Kind::audio);
+    ASSERT_GE(frames.size(), packets.size());
+    // As in Chromium: the first timestamp, plus the samples before the last packet.
+    const SourceTime play_time(frames.front().time + (std::ssize(frames) - 1) * packet_duration);
+    skew = std::max(skew, abs(play_time - bundles.back().audio.packets[0].unit.timestamp));
+  }
+  if (skew > 24ms && skew < packet_duration) GTEST_SKIP() << "known issue: skew_ms=" << skew / 1ms;
+  EXPECT_LE(skew, 24ms);
+}
+
+TEST_F(RenditionTest, DecoderOutputsNoDecodeOnlyFrame) {
+  constexpr size_t reference_count = 10;
+  bundles = generate_bundles(directory, 1, "-bf 0 -g 60");
+  ASSERT_EQ(decode_track(Kind::video).size(), bundles.size());
+  std::vector<OutputUnit>& takeover = bundles[reference_count].video.frames;
+  for (size_t index = 0; index < reference_count; ++index)
+    takeover.insert(takeover.end() - 1, bundles[index].video.frames[0])->unit.flags |=
+        unit_flags::decode_only;
+  const size_t picture_count = decode_track(Kind::video).size();
+  if (picture_count == bundles.size() + reference_count)
+    GTEST_SKIP() << "known issue: the decode-only frames are pictures of the track";
+  EXPECT_EQ(picture_count, bundles.size());
+}
+
 TEST_F(RenditionTest, RepeatedPictureIsMarked) {
   bundles = generate_bundles(directory, 1, "-bf 0");
   bundles[29].video.frames[0].unit.flags |= unit_flags::repeated;

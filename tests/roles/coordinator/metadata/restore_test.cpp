@@ -469,6 +469,131 @@ TEST_F(RestoreTest, RestartedNodesFetchTheNewestConfigsWithoutACoordinator) {
   }
 }
 
+TEST_F(IdleSettingsRestoreTest, BackupDoesNotBringBackSettingsThatWereCleared) {
+  const MemoryStoreState backup = store_state_;
+  execute_command(AdminAction::end_channel, "idle");
+  simulation_.run_for(5s);
+  ASSERT_EQ(get_view().find_channel_by_name("idle"), nullptr);
+  replace_store(backup);
+  heal_partitions();
+  const Duration playout_delay = get_entry(start_channel("idle")).config.value().request.playout_delay;
+  if (!HasFailure() && playout_delay == 1s) GTEST_SKIP() << "known issue: the cleared settings have returned";
+  EXPECT_EQ(playout_delay, 0s);
+}
+
+/// Expected failures; see tests/known_issues/README.md.
+class KnownRestoreIssueTest : public RestoreTest {
+ protected:
+  /// Returns a backup with a stop of "channel-0" that the running cluster has lifted.
+  MemoryStoreState back_up_lifted_stop() {
+    execute_command(AdminAction::stop_channel, "channel-0");
+    MemoryStoreState backup = store_state_;
+    execute_command(AdminAction::allow_channel, "channel-0");
+    simulation_.run_for(2s);
+    EXPECT_FALSE(is_stopped());
+    return backup;
+  }
+
+  /// Replaces four of the seven mergers, which must be down, by nodes with empty disks.
+  void replace_most_mergers() {
+    for (const TestNode* merger : std::span(mergers_).first(4))
+      add_node({.role = Role::merger, .name = merger->entry.name});
+  }
+
+  void start_remaining_mergers() {
+    for (TestNode* merger : std::span(mergers_).subspan(4)) start_node(*merger);
+  }
+
+  /// While no node reaches the coordinators, a scripted node of `role` offers `view` with a higher version.
+  void offer_forged_view(Role role, DirectoryUpdate view) {
+    view.version = {get_view().get_cluster_id(), uint64_t{1} << 40};
+    view.is_snapshot = true;
+    partition_nodes_from_coordinators();
+    simulation_.run_for(5s);
+    const NodeEntry self{.id = NodeId{99}, .role = role, .name = "forger"};
+    LinkPool links(simulation_.add_host(self.name), Hello{self.id, Role::coordinator},
+                   {.on_frame =
+                        [&](Link& link, const Frame& frame) {
+                          if (frame.type == FetchView::type) link.send(view);
+                        },
+                    .on_up =
+                        [&](Link& link) {
+                          link.send(RegisterNode{self, view.version, true});
+                        }},
+                   control_timing);
+    const LinkId link = links.dial_peer(NodeId::none, get_leader().coordinator->get_address()).get_id();
+    simulation_.run_for(100ms);
+    links.close_link(link);
+    heal_partitions();
+  }
+
+  bool is_stopped() const { return get_view().is_blocked(BlockKind::channel, "channel-0"); }
+};
+
+TEST_F(KnownRestoreIssueTest, LiftedStopStaysLiftedIfMostMergersHaveLostTheirDisks) {
+  const MemoryStoreState backup = back_up_lifted_stop();
+  for (TestNode* merger : mergers_) kill_node(*merger);
+  replace_store(backup);
+  simulation_.run_for(5s);
+  replace_most_mergers();
+  simulation_.run_for(10s);
+  start_remaining_mergers();
+  heal_partitions();
+  if (!HasFailure() && is_stopped()) GTEST_SKIP() << "known issue: the lifted stop has returned";
+  EXPECT_NO_THROW(start_channel("channel-0"));
+}
+
+TEST_F(KnownRestoreIssueTest, LiftedStopStaysLiftedIfTheMergersReturnAfterTheLostTimeout) {
+  const MemoryStoreState backup = back_up_lifted_stop();
+  policy_.lost_timeout = 20s;
+  for (TestNode* merger : mergers_) kill_node(*merger);
+  replace_store(backup);
+  simulation_.run_for(30s);
+  for (TestNode* merger : mergers_) start_node(*merger);
+  heal_partitions();
+  if (!HasFailure() && is_stopped()) GTEST_SKIP() << "known issue: the lifted stop has returned";
+  EXPECT_NO_THROW(start_channel("channel-0"));
+}
+
+TEST_F(KnownRestoreIssueTest, FailoverDoesNotLetMergersWithEmptyDisksVerifyABackup) {
+  execute_command(AdminAction::revoke_credential, "before");
+  const MemoryStoreState backup = store_state_;
+  execute_command(AdminAction::revoke_credential, "after");
+  simulation_.run_for(2s);
+  ASSERT_TRUE(is_revoked("after"));
+  for (TestNode& node : nodes_) kill_node(node);
+  replace_store(backup);
+  simulation_.run_for(10s);
+  replace_most_mergers();
+  simulation_.run_for(5s);
+  kill_coordinator(get_leader());
+  simulation_.run_for(10s);
+  start_remaining_mergers();
+  start_node(*ingest_);
+  heal_partitions();
+  ASSERT_TRUE(is_revoked("before"));
+  if (!HasFailure() && !is_revoked("after")) GTEST_SKIP() << "known issue: the backup is kept";
+  EXPECT_EQ(get_view().get_channels().size(), 4);
+}
+
+TEST_F(KnownRestoreIssueTest, ForgedViewOfAMergerUndoesNoRevocation) {
+  execute_command(AdminAction::revoke_credential, "token");
+  // A coordinator keeps the blocks that it has added itself.
+  restart_coordinators();
+  ASSERT_TRUE(is_revoked("token"));
+  offer_forged_view(Role::merger, {});
+  if (!HasFailure() && !is_revoked("token")) GTEST_SKIP() << "known issue: the revocation is undone";
+  EXPECT_EQ(get_view().get_channels().size(), 4);
+}
+
+TEST_F(KnownRestoreIssueTest, ForgedViewOfAnEdgeAddsNoNode) {
+  const NodeEntry forged_node{.id = NodeId{98}, .role = Role::edge, .name = "forged"};
+  offer_forged_view(Role::edge, {.nodes = {forged_node}});
+  if (!HasFailure() && get_view().find_node(forged_node.id) != nullptr)
+    GTEST_SKIP() << "known issue: the directory has the forged node";
+  EXPECT_EQ(get_view().get_channels().size(), 4);
+}
+
 TEST(AdoptParametersTest, OlderCopyChangesNothing) {
   const ChannelConfig original{.tracks = {{.name = "video", .stage = {.parameters = "old"}}}};
   ChannelConfig pending = original;
