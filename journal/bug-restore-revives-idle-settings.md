@@ -5,4 +5,4 @@
 - **Cause:** `restore_snapshot` keeps every expired entry of the backup, because only ingests hold such entries and they may have restarted.
 - **Not done:** dropping them whenever an ingest has a newer view. An ingest that got its view from a merger lacks them too, so that rule would remove a delay or a private pipeline. The view must
   first say whether it is complete. Until then the error keeps restrictions instead of losing them.
-- **Test:** the expected failure `restore_revives_idle_settings`.
+- **Test:** the expected failure `IdleSettingsRestoreTest.BackupDoesNotBringBackSettingsThatWereCleared`.

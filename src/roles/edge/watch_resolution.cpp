@@ -44,17 +44,19 @@ std::optional<std::variant<WatchTarget, Error>> resolve_watch_request(ViewerCont
     first_bundle = 0;
   }
   const bool is_stopped = channel != nullptr && channel->is_stopped;
-  if (directory.is_blocked(BlockKind::channel, request.channel) ||
-      (is_stopped && requested != ChannelId::none))
-    return Error{.code = ErrorCode::channel_ended, .message = stopped_channel_message};
-  if (is_stopped) channel = nullptr;
+  const bool is_blocked = directory.is_blocked(BlockKind::channel, request.channel);
   // This edge may be cut off from a broadcast that has started since. A viewer is redirected only once,
   // because every edge may lack a coordinator.
-  if (!request.cursor && (channel == nullptr || channel->state >= ChannelState::stopping) &&
-      !directory.is_coordinator_responsive() && ViewerAdmission::is_first_request(request)) {
+  const bool is_off_air =
+      is_blocked || is_stopped || channel == nullptr || channel->state >= ChannelState::stopping;
+  if (!request.cursor && is_off_air && !directory.is_coordinator_responsive() &&
+      ViewerAdmission::is_first_request(request)) {
     Error error = context.admission.make_redirect(protocol, "this edge's directory view may be out of date");
     if (!error.redirect.empty()) return error;
   }
+  if (is_blocked || (is_stopped && requested != ChannelId::none))
+    return Error{.code = ErrorCode::channel_ended, .message = stopped_channel_message};
+  if (is_stopped) channel = nullptr;
   // A starting incarnation has no output yet, and admission may still withdraw it.
   const bool is_starting =
       channel != nullptr && channel->id != requested && channel->state == ChannelState::starting;

@@ -22,6 +22,7 @@ class SharedDirectory final : public Directory {
     std::map<NodeId, NodeEntry> nodes;
     std::map<ChannelId, ChannelEntry> channels;
     std::set<ChannelId> removed_channels;
+    std::set<AccessBlock> blocks;
     bool is_coordinator_reachable = true;
     std::vector<SharedDirectory*> directories;
 
@@ -53,6 +54,7 @@ class SharedDirectory final : public Directory {
   bool is_channel_removed(ChannelId channel) const override {
     return view_.removed_channels.contains(channel);
   }
+  const std::set<AccessBlock>& get_blocks() const override { return view_.blocks; }
   bool is_coordinator_reachable() const override { return view_.is_coordinator_reachable; }
   void announce_drain() override {
     view_.nodes[id_].state = NodeState::draining;

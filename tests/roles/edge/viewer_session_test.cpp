@@ -398,6 +398,18 @@ TEST_P(ViewerSessionTest, EdgeWithoutACoordinatorAsksAnotherAboutAnUnknownOrEnde
   EXPECT_EQ(other_edge.get_metric("/counters/refused_viewer_count"), 1);
 }
 
+TEST_P(ViewerSessionTest, EdgeWithoutACoordinatorAsksAnotherAboutAStoppedChannel) {
+  const EdgeNode& other_edge = add_edge();
+  simulation.run_for(1s);
+  view.blocks.insert({BlockKind::channel, "news"});
+  view.is_coordinator_reachable = false;
+  const Recording& recording = add_viewer({.addresses = {edge.address}});
+  simulation.run_for(2s);
+  EXPECT_EQ(recording.final_error, ErrorCode::channel_ended);
+  EXPECT_TRUE(recording.arrival_times.empty());
+  EXPECT_EQ(other_edge.get_metric("/counters/refused_viewer_count"), 1);
+}
+
 TEST_P(ViewerSessionTest, CutOffEdgeWithAStaleViewReleasesItsViewers) {
   const EdgeNode& other_edge = add_edge();
   const Recording& recording = add_viewer();

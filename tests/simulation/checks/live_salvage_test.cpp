@@ -1,4 +1,5 @@
 #include "adapters/stage/synthetic_work.h"
+#include "app/admin/cluster_client.h"
 #include "roles/coordinator/pipelines/builtin_pipelines.h"
 #include "simulation/checks/scripted_run.h"
 
@@ -96,6 +97,22 @@ TEST_P(LiveSalvageTest, ShowThatHasEndedIsOutputToItsEndWithoutAQuorum) {
   EXPECT_FALSE(directory.find_channel_by_name("news")->is_broadcast_running());
   for (SimulatedNode* merger : majority) get_cluster().start_node(*merger);
   finish_run();
+}
+
+TEST_P(LiveSalvageTest, ShowThatAnOperatorHasEndedIsOutputToItsEndWithoutAQuorum) {
+  start_run();
+  ClusterClient client(run->get_simulation().add_host("operator"),
+                       {get_cluster().list_nodes(Role::coordinator).front()->get_peer_address()});
+  size_t end_count = 0;
+  get_cluster().add_entry_observer([&](NodeId, ChannelId, LogIndex, const LogEntry& entry) {
+    end_count += std::holds_alternative<EndRecord>(entry.record);
+  });
+  client.execute_request({AdminAction::end_channel, "news"}, [](const AdminResult&) {});
+  ASSERT_TRUE(run->get_simulation().run_until([&] { return end_count == 3; }, 2s));
+  kill_majority();
+  run_for(4s);
+  EXPECT_TRUE(get_live_viewer().is_finished);
+  EXPECT_GT(get_live_viewer().salvage_bundle_count, 2);
 }
 
 TEST_P(LiveSalvageTest, ShowEndsIfTheQuorumIsLostBeforeAFollowerLearnsOfTheLastCommit) {
