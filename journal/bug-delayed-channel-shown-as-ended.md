@@ -6,7 +6,7 @@
 - **Fix:** edges report the viewers of logs that they have read to the end. An ended channel has the condition `playing_out` for its delay, and the diagnosis says how much output the delay still holds.
   `no_input` still appears at once, because that is the time in which an operator can react.
 - **Tried first:** reports from the finished leader. The test on real processes showed that an edge closes its subscription at the end of the log, so the leader counts nobody.
-- **Regression:** the first version counted the delay from the end, so a show that ended after a long pause was `playing_out` with nothing to send. Another tester found that.
+- **Regression:** the first version counted the delay from the end, so a show that ended after a long pause was `playing_out` with nothing to send. Another tester, also a model, found that.
   It now counts from the last input (`AChannelThatEndsAfterALongPauseHasNothingToPlayOut`).
 - **Limit:** a coordinator that was elected after the end does not know its time, and shows `playing_out` while a delayed channel has viewers.
 - **Tests:** `EventsTest.AnEndedChannelKeepsItsViewersDuringThePlayoutDelay` and `ChannelHealthTest.DiagnosisCountsTheOutputThatThePlayoutDelayHolds`, both seen to fail without the fix, and

@@ -6,4 +6,4 @@
 - **Fix:** Each `channel create` increases `ChannelEntry::hold_version`, which restarts the leader's timeout. If the leader has just ended the
   channel, the next stream still inherits the settings.
 - **Cost:** One more field in the directory entry.
-- **Test:** `BroadcastConfigTest.RepeatedCreateReachesTheLeader` and `InputStreamTest.RepeatedCreateRestartsThePublisherTimeout`.
+- **Test:** `BroadcastConfigTest.RepeatedCreateReachesTheLeader` and `InputStreamTest.RepeatedCreationRestartsThePublisherTimeout`.

@@ -6,4 +6,4 @@
 - **Why it stays:** Ignoring the views of ingests and edges would lose the changes that no merger has stored yet. A code from the coordinators' shared key would not
   protect nodes that fetch a view from a merger. So it takes a public-key signature over every version, and a rule for the unsigned views of earlier releases. That was
   not built.
-- **Test:** None.
+- **Test:** The expected failures `KnownRestoreIssueTest.ForgedViewOfAMergerUndoesNoRevocation` and `ForgedViewOfAnEdgeAddsNoNode`.
