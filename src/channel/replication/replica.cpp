@@ -291,8 +291,9 @@ void Replica::handle_message(NodeId peer, const RecoveryAnswer& message) {
 }
 
 void Replica::handle_message(NodeId peer, const RecoveryFetch& message) {
-  const LogIndex first_index =
-      std::max(log_.find_possible_match(message.position).index, log_.find_head_base()) + 1;
+  // A spare may take over as the last copy, and must then serve the same salvage at the same indexes.
+  const LogIndex base_index = is_leader() ? log_.find_head_base() : log_.find_salvage_base();
+  const LogIndex first_index = std::max(log_.find_possible_match(message.position).index, base_index) + 1;
   environment_.effects.reads.push_back({LogRead::Purpose::recovery, peer, message.nonce, first_index});
 }
 

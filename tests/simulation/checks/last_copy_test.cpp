@@ -199,6 +199,30 @@ TEST_F(LastCopyTest, SpareServesAfterTheLastReplicaAndAnotherSpareFailTogether) 
   EXPECT_EQ(read_output(first_salvage_bundle).bundle_count, salvage_count);
 }
 
+TEST_F(LastCopyTest, SpareGetsTheWholeSalvageBeforeTheHistory) {
+  plan.cluster.node_counts[Role::merger] = 8;
+  start_run();
+  run_for(1s);
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
+  const SimulatedDisk::Replica& source = replicas[2]->data.disk.replicas.at(first_incarnation);
+  std::optional<LogIndex> first_copied_index;
+  get_cluster().add_entry_observer([&](NodeId node, ChannelId channel, LogIndex index, const LogEntry&) {
+    if (channel == first_incarnation && std::ranges::count(replicas, get_cluster().find_node(node)) == 0)
+      first_copied_index = first_copied_index.value_or(index);
+  });
+  ASSERT_TRUE(run->get_simulation().run_until([&] { return first_copied_index.has_value(); }, 10s));
+  // The salvage starts where the checkpoint before the last one does, because no entry proves the last
+  // committed.
+  std::vector<LogIndex> replay_starts;
+  for (const LogEntry& entry : source.entries) {
+    if (const auto* checkpoint = std::get_if<CheckpointRecord>(&entry.record))
+      replay_starts.push_back(checkpoint->replay_from);
+  }
+  ASSERT_GE(replay_starts.size(), 2);
+  EXPECT_LE(to_integer(*first_copied_index), to_integer(replay_starts.end()[-2]));
+}
+
 TEST_F(LastCopyTest, PartialCopyIsServedAndEndsWithAnError) {
   SimulatedNode& last_replica = lose_majority();
   const size_t complete_count = read_output().bundle_count;
