@@ -163,11 +163,13 @@ class ViewerTest(unittest.TestCase):
         self.start_session()
         self.session.start_encoder(height=180)
         self.session.open_player("transport=hls")
+        # One player does not poll. Later, the script would miss polls whose text is already being read.
+        self.evaluate_expression(COUNT_BLOCKING_REQUESTS_SCRIPT)
         self.evaluate_expression("""window.players = [player, ...['es', 'fr', 'de'].map((language) =>
             new player.constructor(document.body.appendChild(document.createElement('video')),
             { language, ...Object.fromEntries(new URLSearchParams(location.search)) }))]""")
         self.wait_for_page("players.every(({ state }) => state == 'live')")
-        self.evaluate_expression(COUNT_BLOCKING_REQUESTS_SCRIPT)
+        self.evaluate_expression("window.maxBlockingCount = 0")
         self.evaluate_expression("window.starts = players.map(({ hls }) => [hls, hls.media.currentTime]); 0")
         self.wait_for_page("starts.every(([{ media }, time]) => media?.currentTime > time + 8)")
         self.assertIn(self.evaluate_expression("maxBlockingCount"), range(1, MAX_BLOCKING_REQUEST_COUNT + 1))
