@@ -1,5 +1,6 @@
 #include "channel/replication/leadership.h"
 
+#include "channel/replication/cut_off_mask.h"
 #include "channel/replication/quorum.h"
 
 namespace tracksplit {
@@ -150,6 +151,13 @@ NodeId Leadership::choose_successor() const {
     for (const NodeId node : merge_nodes(placement_.replicas, membership.voters)) {
       if (replicator_.can_take_leadership(node) &&
           replicator_.get_cut_off_mask(node) != environment_.cut_off_mask)
+        return node;
+    }
+  }
+  // Fallback is better than no output. Such a successor never returns the leadership to a blocked merger.
+  if (blocks_output(environment_.cut_off_mask)) {
+    for (const NodeId node : merge_nodes(placement_.replicas, membership.voters)) {
+      if (replicator_.is_ready_to_lead(node) && !blocks_output(replicator_.get_cut_off_mask(node)))
         return node;
     }
   }

@@ -56,10 +56,13 @@ bool Replicator::is_caught_up(NodeId peer) const {
          follower->synced_index + max_streaming_lag >= log_.get_last_index() && environment_.is_up(peer);
 }
 
-bool Replicator::can_take_leadership(NodeId peer) const {
+bool Replicator::is_ready_to_lead(NodeId peer) const {
   return is_caught_up(peer) && find_follower(peer)->can_lead && environment_.is_responsive(peer) &&
-         (get_cut_off_mask(peer) & ~environment_.cut_off_mask) == 0 &&
          contains_node(log_.get_membership().voters, peer);
+}
+
+bool Replicator::can_take_leadership(NodeId peer) const {
+  return is_ready_to_lead(peer) && (get_cut_off_mask(peer) & ~environment_.cut_off_mask) == 0;
 }
 
 bool Replicator::is_complete(NodeId peer) const {

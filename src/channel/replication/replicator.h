@@ -29,6 +29,8 @@ class Replicator {
   LogIndex compute_two_disk_index(LogIndex own_synced_index) const;
   /// `peer` receives each entry as it is appended, and has synced nearly all of them.
   bool is_caught_up(NodeId peer) const;
+  /// `peer` could lead, whatever roles it is cut off from.
+  bool is_ready_to_lead(NodeId peer) const;
   /// `peer` is ready to lead, and is cut off from no role that this leader reaches.
   bool can_take_leadership(NodeId peer) const;
   CutOffMask get_cut_off_mask(NodeId peer) const { return find_follower(peer)->cut_off_mask; }

@@ -1,17 +1,13 @@
 #include "roles/merger/reachability.h"
 
 #include "adapters/directory/control_link.h"
+#include "channel/replication/cut_off_mask.h"
 #include "protocol/peer/reachability_messages.h"
 
 namespace tracksplit {
 namespace {
 
 constexpr Duration report_lifetime = 5 * unreachable_report_interval;
-
-CutOffMask make_cut_off_mask(Role role, int unreachable_count, int total_count) {
-  if (2 * unreachable_count <= total_count) return 0;
-  return (unreachable_count == total_count ? 0b11U : 0b01U) << (2 * to_integer(role));
-}
 
 }  // namespace
 

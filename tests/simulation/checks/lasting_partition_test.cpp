@@ -59,6 +59,21 @@ class LastingPartitionTest : public ScriptedRunTest, public testing::WithParamIn
     run_for(3s);
   }
 
+  /// Each of three mergers lacks another role. The second follower lacks only the video processors.
+  void expect_fallback_without_spare(Role leader_role, Role follower_role) {
+    plan.cluster.node_counts[Role::merger] = 3;
+    start_run();
+    const std::vector<SimulatedNode*> replicas = list_replicas();
+    cut_off(*replicas[0], leader_role);
+    cut_off(*replicas[1], follower_role);
+    cut_off(*replicas[2], Role::video_processor);
+    run_for(10s);
+    expect_live_viewer(2s);
+    EXPECT_GT(get_live_viewer().raw_bundle_count, 0);
+    get_network().heal_partitions();
+    finish_run();
+  }
+
   void add_late_channels() {
     for (int index = 0; index < 6; ++index) {
       plan.workloads.push_back(plan.workloads.front());
@@ -131,18 +146,11 @@ TEST_P(LastingPartitionTest, ASpareLeadsIfEachMemberLacksAnotherRole) {
 }
 
 TEST_P(LastingPartitionTest, TheMemberThatLacksOnlyProcessorsLeadsIfThereIsNoSpare) {
-  plan.cluster.node_counts[Role::merger] = 3;
-  plan.forbids_stalls = false;
-  start_run();
-  const std::vector<SimulatedNode*> replicas = list_replicas();
-  cut_off(*replicas[0], Role::edge);
-  cut_off(*replicas[1], Role::ingest);
-  cut_off(*replicas[2], Role::video_processor);
-  run_for(8s);
-  ASSERT_FALSE(get_live_viewer().is_finished);
-  if (get_live_viewer().last_bundle_time < run->get_simulation().get_time() - 2s)
-    GTEST_SKIP() << "known issue: a leader without edges refuses a follower that lacks only processors";
-  expect_live_viewer(4s);
+  expect_fallback_without_spare(Role::edge, Role::ingest);
+}
+
+TEST_P(LastingPartitionTest, ALeaderWithoutIngestsHandsOverToAMemberThatLacksOnlyProcessors) {
+  expect_fallback_without_spare(Role::ingest, Role::edge);
 }
 
 TEST_P(LastingPartitionTest, TheSuccessorAvoidsTheMergerThatIsCutOff) {
