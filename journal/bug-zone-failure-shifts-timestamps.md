@@ -1,7 +1,11 @@
-# A zone's failure shifts a running publisher's timestamps (open)
+# A zone's failure shifted a running publisher's timestamps
 
 - **Found by:** an independent tester, a model, that read the fix for a takeover that an outdated replica hides.
-- **How it shows:** if the active coordinator fails with two mergers, the successor's timestamps start two months later. No unit is lost, and the discontinuity is announced. 0.3.0 continued the timeline.
-- **Cause:** the new coordinator has no report of the old leader, so it cannot rule out a takeover, and nothing else confirms the session.
-- **Why the fix stays:** without it, timestamps can go backwards, which is worse. No other proof of the session has been tried.
-- **Test:** the expected failure `zone_failure_shifts_timestamps`.
+- **Symptom:** if the active coordinator failed with two mergers, the successor's timestamps started two months later. 0.3.0 continued the timeline.
+- **Cause:** the new coordinator has no report of the old leader, so it could not rule out a takeover, and nothing else confirmed the session.
+- **Fix:** an ingest that loses a log's majority while a session publishes tells the successor's leader so (`InterruptedSession`). The leader keeps the session's offset if a
+  remaining replica also reaches within 1 s of the last acknowledged unit. Neither suffices alone: the replica may be outdated, and the ingest cut off.
+  The leader decides before it logs the offset, so no late confirmation can contradict it.
+- **Cost:** one message per successor. Timestamps still jump if the ingest or the third replica fails too, or if no coordinator is active for 10 s.
+  A takeover stays unknown if it happens beyond a partition that cuts off the ingest and the replica together, as it does while a coordinator runs.
+- **Test:** `TimelineHandoverTest.SessionKeepsItsOffsetIfTheCoordinatorFailsWithTheMajority`, seen to fail without the fix, and `IngestAloneDoesNotRuleOutATakeover`.

@@ -7,6 +7,7 @@
 #include "base/net/frame_splitter.h"
 #include "protocol/peer/activity_messages.h"
 #include "protocol/peer/control_messages.h"
+#include "protocol/peer/handover_messages.h"
 #include "protocol/peer/lease_messages.h"
 #include "protocol/peer/link_messages.h"
 #include "protocol/peer/reachability_messages.h"
@@ -62,7 +63,7 @@ constexpr auto all_message_checks = message_checks<
     RecoveryAnswer, RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply, WatchLeader, UnwatchLeader,
     LeaderNotice, CloseStream, OpenInput, InputUnit, EndInput, InputProgress, Subscribe, ReportAudience,
     SubscribeAccepted, VideoPart, AudioPart, OutputEnded, SwitchServer, ServerBusy, MergerLag, ReferenceFrame,
-    ReportActivity, ReportUnreachable, EventQuery, EventPage, LogEntry>;
+    InterruptedSession, ReportActivity, ReportUnreachable, EventQuery, EventPage, LogEntry>;
 
 /// Returns the frames of `stream`, encoded again, and the text of the error that ended it.
 std::string split_stream(const Bytes& stream, size_t read_size) {

@@ -4,9 +4,9 @@
 
 #include "base/net/frame_splitter.h"
 #include "protocol/peer/control_messages.h"
+#include "protocol/peer/handover_messages.h"
 #include "protocol/peer/lease_messages.h"
 #include "protocol/peer/replication_messages.h"
-#include "protocol/peer/stream_messages.h"
 
 namespace tracksplit {
 namespace {
@@ -26,6 +26,7 @@ bool may_send(Role role, MessageType type) {
     case EndInput::type:
     case SuspendInput::type:
     case InputDeferred::type:
+    case InterruptedSession::type:
       return role == Role::ingest;
     case Subscribe::type:
       return role == Role::edge;

@@ -16,6 +16,7 @@ OutageMonitor::Verdict OutageMonitor::check_progress(const LeaderStream& stream,
   }
   const ChannelEntry* entry = context_.directory.find_channel(channel);
   const ChannelOutage outage = context_.leaders.describe_outage(channel, now - last_progress_time_);
+  has_failed_majority_ = outage.has_failed_majority();
   switch (policy_.decide_action(outage, now)) {
     case OutageAction::wait:
       break;

@@ -21,7 +21,12 @@ class OutageMonitor {
         on_answer_(std::move(on_answer)),
         policy_(context.options.links, context.options.quorum_loss_timeout) {}
 
-  void record_progress(Instant observed_time) { last_progress_time_ = observed_time; }
+  void record_progress(Instant observed_time) {
+    last_progress_time_ = observed_time;
+    has_failed_majority_ = false;
+  }
+  /// As of the last check_progress.
+  bool has_failed_majority() const { return has_failed_majority_; }
   /// Call it periodically. `backlog` is how long input has waited to be sent to the leader.
   Verdict check_progress(const LeaderStream& stream, Duration backlog);
   Duration get_time_without_progress() const {
@@ -38,6 +43,7 @@ class OutageMonitor {
   /// The last observed time at which the leader made progress or had nothing to acknowledge.
   Instant last_progress_time_;
   bool is_switch_advised_ = false;
+  bool has_failed_majority_ = false;
   Lifetime lifetime_;
 };
 

@@ -236,6 +236,7 @@ void PublisherConnection::handle_message(const InputProgress& message) {
     commit_meter_ = {};
   }
   outage_monitor_.record_progress(context_.runtime.get_observed_time());
+  update_interruption();
   stream_->apply_progress(progress);
   for (const NodeId merger : limiting_mergers_) context_.overload.record_progress(merger);
   validator_.advance_to(progress.next_sequence);
@@ -519,7 +520,9 @@ void PublisherConnection::check_leader() {
   const bool could_resume_elsewhere = suspension_.get_node() != NodeId::none && !is_suspended_by_ingest() &&
                                       context_.overload.has_spare_mergers();
   const Duration backlog = could_resume_elsewhere ? max_output_delay : stream_->get_deferred_time();
-  switch (outage_monitor_.check_progress(*stream_, backlog)) {
+  const OutageMonitor::Verdict verdict = outage_monitor_.check_progress(*stream_, backlog);
+  update_interruption();
+  switch (verdict) {
     case OutageMonitor::Verdict::wait:
       return;
     case OutageMonitor::Verdict::advise_switch:
@@ -530,6 +533,14 @@ void PublisherConnection::check_leader() {
     case OutageMonitor::Verdict::end_channel:
       return handle_channel_end({.code = ErrorCode::channel_ended, .message = "the stream has ended"});
   }
+}
+
+void PublisherConnection::update_interruption() {
+  const bool is_interrupted = state_ == State::accepted && outage_monitor_.has_failed_majority();
+  if (!stream_ || std::exchange(is_interrupted_, is_interrupted) == is_interrupted) return;
+  const auto& [video, audio] = stream_->get_acknowledged_timestamps();
+  context_.references.set_interruption(stream_->get_key().channel, request_.session.id,
+                                       is_interrupted ? std::max(video, audio) : std::nullopt);
 }
 
 void PublisherConnection::leave_incarnation(ChannelId channel) {

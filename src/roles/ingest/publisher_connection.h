@@ -96,6 +96,8 @@ class PublisherConnection {
   void check_rates();
   void end_stream(Error cause);
   void check_leader();
+  /// Tells the ReferenceForwarder when `is_interrupted_` changes.
+  void update_interruption();
   /// `channel` is interrupted, so the publisher continues on a later incarnation.
   void leave_incarnation(ChannelId channel);
 
@@ -158,6 +160,8 @@ class PublisherConnection {
   std::optional<Error> end_cause_;
   bool is_reading_paused_ = false;
   bool can_switch_ = false;
+  /// See InterruptedSession.
+  bool is_interrupted_ = false;
 
   // In observed time.
   Instant state_start_time_;

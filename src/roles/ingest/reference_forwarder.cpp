@@ -1,5 +1,7 @@
 #include "roles/ingest/reference_forwarder.h"
 
+#include "protocol/peer/handover_messages.h"
+
 namespace tracksplit {
 
 std::shared_ptr<ReferenceFrames> ReferenceForwarder::get_references(const std::string& name,
@@ -9,7 +11,15 @@ std::shared_ptr<ReferenceFrames> ReferenceForwarder::get_references(const std::s
     set_successor(session, ChannelId::none);
     session = {name, session_id, std::make_shared<ReferenceFrames>(), runtime_.now()};
   }
+  session.interruption_timestamp.reset();
   return session.references;
+}
+
+void ReferenceForwarder::set_interruption(ChannelId channel, uint64_t session_id,
+                                          std::optional<SourceTime> last_timestamp) {
+  const auto item = sessions_.find(channel);
+  if (item != sessions_.end() && item->second.id == session_id)
+    item->second.interruption_timestamp = last_timestamp;
 }
 
 void ReferenceForwarder::handle_tick() {
@@ -26,16 +36,18 @@ void ReferenceForwarder::handle_tick() {
         is_connected ? nullptr : directory_.find_channel_by_name(session.channel_name);
     if (latest != nullptr && latest->is_continuation_of(channel)) {
       set_successor(session, latest->id);
-      forward_frames(session);
+      forward_frames(channel, session);
     }
     ++item;
   }
 }
 
-void ReferenceForwarder::forward_frames(Session& session) {
+void ReferenceForwarder::forward_frames(ChannelId channel, Session& session) {
   Link* link = leaders_.find_leader_link(session.successor);
   const LinkId link_id = link == nullptr ? LinkId::none : link->get_id();
   if (std::exchange(session.leader_link, link_id) == link_id || link == nullptr) return;
+  if (session.interruption_timestamp && link->get_peer_version() >= InterruptedSession::min_protocol_version)
+    link->send(InterruptedSession{{session.successor}, channel, session.id, *session.interruption_timestamp});
   for (const Unit& frame : session.references->get_frames())
     link->send(ReferenceFrame{{session.successor}, session.id, frame});
 }

@@ -17,6 +17,8 @@ class ReferenceForwarder {
   /// The connection adds its frames to the result, and holds it while it is open.
   std::shared_ptr<ReferenceFrames> get_references(const std::string& name, ChannelId channel,
                                                   uint64_t session_id);
+  /// See InterruptedSession. An empty `last_timestamp` withdraws it.
+  void set_interruption(ChannelId channel, uint64_t session_id, std::optional<SourceTime> last_timestamp);
   void handle_tick();
 
  private:
@@ -29,9 +31,10 @@ class ReferenceForwarder {
     ChannelId successor = ChannelId::none;
     /// The frames were sent on it. A leader keeps them only in memory, so the next one needs them again.
     LinkId leader_link = LinkId::none;
+    std::optional<SourceTime> interruption_timestamp;
   };
 
-  void forward_frames(Session& session);
+  void forward_frames(ChannelId channel, Session& session);
   void set_successor(Session& session, ChannelId successor);
 
   Runtime& runtime_;

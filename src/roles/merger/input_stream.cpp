@@ -31,6 +31,8 @@ constexpr Duration max_video_lag = 400ms;
 constexpr Duration overlap_timeout = silence_timeout / 2;
 /// The source time of the waiting units from which a session counts as behind its source.
 constexpr Duration min_backlog = 250ms;
+/// A replica that lacks more source time of the acknowledged units is outdated.
+constexpr Duration max_replica_lag = 1s;
 
 Source get_other_source(Source source) { return source == Source::video ? Source::audio : Source::video; }
 
@@ -298,8 +300,16 @@ bool InputStream::is_successor_waiting() const {
          runtime_.get_observed_time() - *last_backup_request_time_ < takeover_.get_timeout();
 }
 
+// A replica may be outdated, and an ingest cut off. If both lost the log at the same point, it stopped there.
+bool InputStream::is_session_confirmed() const {
+  if (timeline_.unconfirmed_predecessor == ChannelId::none) return true;
+  const auto& [video, audio] = timeline_.previous_end.last_timestamps;
+  return interrupted_session_ && interrupted_session_->session_id == timeline_.session_id &&
+         std::max(video, audio) >= interrupted_session_->last_timestamp - max_replica_lag;
+}
+
 bool InputStream::awaits_session_confirmation() const {
-  return !timeline_.is_session_confirmed && !input_.has_session_offset &&
+  return !is_session_confirmed() && !input_.has_session_offset &&
          runtime_.now() < publisher_->reference_deadline;
 }
 
@@ -308,7 +318,7 @@ void InputStream::log_timestamp_offset(const Unit& first_unit) {
   Duration offset = publisher_->requested_offset;
   if (timeline_.floor) {
     // Only the timeline's latest session keeps its offset. That of a replaced one would move time backwards.
-    const bool is_latest = input_.session_id == timeline_.session_id && timeline_.is_session_confirmed;
+    const bool is_latest = input_.session_id == timeline_.session_id && is_session_confirmed();
     offset = is_latest ? timeline_.timestamp_offset : *timeline_.floor - first_unit.timestamp;
   }
   append_(TimestampOffsetRecord{
@@ -572,7 +582,7 @@ void InputStream::follow_entry(const ChannelEntry& entry) {
                .limit = entry.timeline_limit,
                .session_id = entry.session_id,
                .timestamp_offset = entry.timestamp_offset,
-               .is_session_confirmed = entry.unconfirmed_predecessor == ChannelId::none,
+               .unconfirmed_predecessor = entry.unconfirmed_predecessor,
                .previous_end = entry.previous_end};
   if (is_replaced_in_predecessor(input_.session_id))
     disconnect_ingest(ErrorCode::replaced, "another publisher has taken the channel over");

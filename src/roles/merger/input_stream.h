@@ -5,7 +5,7 @@
 #include "adapters/links/link_pool.h"
 #include "base/core/reference_frames.h"
 #include "channel/merge/merge_state.h"
-#include "protocol/peer/stream_messages.h"
+#include "protocol/peer/handover_messages.h"
 #include "protocol/stored/directory_entries.h"
 #include "roles/merger/backlog_pacer.h"
 #include "roles/merger/pause_timer.h"
@@ -26,6 +26,9 @@ class InputStream {
   void handle_message(Link& link, const OpenInput& message);
   void handle_message(Link& link, InputUnit message);
   void handle_message(Link& link, const ReferenceFrame& message);
+  void handle_message(Link& /*link*/, const InterruptedSession& message) {
+    if (message.predecessor == timeline_.unconfirmed_predecessor) interrupted_session_ = message;
+  }
   void handle_message(Link& link, const SuspendInput& message);
   void handle_message(Link& link, const InputDeferred& message);
   void handle_message(Link& link, const EndInput& message);
@@ -63,7 +66,7 @@ class InputStream {
     bool is_backup = false;
     /// Applies only to a timeline without a floor.
     Duration requested_offset{};
-    /// Until then the session's first unit waits for its references and for Timeline::is_session_confirmed.
+    /// Until then the session's first unit waits for its references and for is_session_confirmed().
     Instant reference_deadline;
     PerSource<uint64_t> next_sequence;
     std::optional<Instant> first_frame_deadline;
@@ -85,8 +88,7 @@ class InputStream {
     std::optional<SourceTime> limit;
     uint64_t session_id = 0;
     Duration timestamp_offset{};
-    /// No later session than `session_id` has gone unreported.
-    bool is_session_confirmed = true;
+    ChannelId unconfirmed_predecessor = ChannelId::none;
     TimelineEnd previous_end;
   };
   /// An earlier connection of the current session.
@@ -124,6 +126,8 @@ class InputStream {
   bool is_replaced_in_predecessor(uint64_t session_id) const {
     return !has_unit() && timeline_.previous_end.has_replaced_session(session_id);
   }
+  /// No later session than Timeline::session_id has gone unreported.
+  bool is_session_confirmed() const;
   bool awaits_session_confirmation() const;
   /// Returns false while a takeover that starts with audio waits for its first frame, which may be earlier.
   bool log_takeover_offset();
@@ -176,6 +180,7 @@ class InputStream {
   std::deque<PendingTakeover> pending_takeovers_;
   uint32_t highest_attempt_ = 0;
   Timeline timeline_;
+  std::optional<InterruptedSession> interrupted_session_;
   /// Of the latest unit that was rejected only because it reached get_timestamp_limit().
   std::optional<SourceTime> unreserved_timestamp_;
   /// The first index at which this leader saw a unit in the log.

@@ -284,8 +284,9 @@ class Merger::Impl {
               frame, [&](auto message) { handle_lease(link.get_peer(), std::move(message)); }) ||
           dispatch_frame<ProcessorLoad>(frame, [&](auto load) { pool->handle_load(link.get_peer(), load); });
     } else {
-      is_known = dispatch_frame<OpenInput, ReferenceFrame, SuspendInput, InputDeferred, MergerCutoff,
-                                EndInput, Subscribe, ReportAudience, CloseStream, WatchLeader, UnwatchLeader>(
+      is_known = dispatch_frame<OpenInput, ReferenceFrame, InterruptedSession, SuspendInput, InputDeferred,
+                                MergerCutoff, EndInput, Subscribe, ReportAudience, CloseStream, WatchLeader,
+                                UnwatchLeader>(
           frame, [&](auto message) { handle_stream(link, std::move(message)); });
     }
     if (!is_known && !directory_.serve_cached_view(link, frame)) link.handle_unknown_frame(frame);

@@ -37,8 +37,9 @@ class TimelineHandoverTest : public ScriptedRunTest {
     return client;
   }
 
-  void send_packets(const Client& client, uint64_t first_sequence, Duration first_timestamp) {
-    for (uint64_t index = 0; index < packet_count; ++index, run_for(20ms)) {
+  void send_packets(const Client& client, uint64_t first_sequence, Duration first_timestamp,
+                    uint64_t count = packet_count) {
+    for (uint64_t index = 0; index < count; ++index, run_for(20ms)) {
       client.connection->send(PublishUnit{{.source = Source::audio,
                                            .sequence = first_sequence + index,
                                            .timestamp = SourceTime(first_timestamp + 20ms * index),
@@ -95,6 +96,25 @@ class TimelineHandoverTest : public ScriptedRunTest {
     run_for(8s);
   }
 
+  /// The coordinator, the leader and a follower fail while session 1 is connected.
+  void interrupt_session_without_coordinator(bool is_last_replica_outdated) {
+    start_run();
+    Client& client = connect_client({.id = 1});
+    incarnation = client.accepted.value().incarnation;
+    const std::vector<NodeId> replicas = list_replica_ids();
+    SimulatedNode& coordinator = *get_cluster().list_nodes(Role::coordinator).front();
+    SimulatedNode& last_replica = *get_cluster().find_node(replicas.back());
+    send_packets(client, 0, 0s, 10);
+    SimulatedCluster::kill_node(coordinator);
+    if (is_last_replica_outdated) SimulatedCluster::kill_node(last_replica);
+    send_packets(client, 10, 200ms, packet_count - 10);
+    kill_mergers(2);
+    run_for(2s);
+    if (is_last_replica_outdated) get_cluster().start_node(last_replica);
+    get_cluster().start_node(coordinator);
+    run_for(4s);
+  }
+
   static constexpr uint64_t packet_count = 100;
   ChannelId incarnation = ChannelId::none;
   std::deque<Client> clients;
@@ -107,6 +127,22 @@ TEST_F(TimelineHandoverTest, SessionKeepsItsOffset) {
   send_packets(client, packet_count, 2s);
   EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
   EXPECT_EQ(client.progress.timestamp_offset, 0s);
+}
+
+TEST_F(TimelineHandoverTest, SessionKeepsItsOffsetIfTheCoordinatorFailsWithTheMajority) {
+  interrupt_session_without_coordinator(false);
+  const Client& client = continue_session(1);
+  send_packets(client, packet_count, 2s);
+  EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
+  EXPECT_EQ(client.progress.timestamp_offset, 0s);
+}
+
+TEST_F(TimelineHandoverTest, IngestAloneDoesNotRuleOutATakeover) {
+  interrupt_session_without_coordinator(true);
+  const Client& client = continue_session(1);
+  send_packets(client, packet_count, 2s);
+  EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
+  EXPECT_GT(client.progress.timestamp_offset, timeline_reservation);
 }
 
 TEST_F(TimelineHandoverTest, SessionCannotGoBackInTime) {
