@@ -1,8 +1,8 @@
-# A backup brings back settings that `channel end` has cleared (open)
+# A backup brought back settings that `channel end` had cleared
 
 - **Found by:** an independent tester, a model, that read the fix which keeps an idle name's settings across a restore.
-- **How it shows:** after `channel create` with a delay, a backup, `channel end` and a restore, the name's next show has the old delay.
-- **Cause:** `restore_snapshot` keeps every expired entry of the backup, because only ingests hold such entries and they may have restarted.
-- **Not done:** dropping them whenever an ingest has a newer view. An ingest that got its view from a merger lacks them too, so that rule would remove a delay or a private pipeline. The view must
-  first say whether it is complete. Until then the error keeps restrictions instead of losing them.
-- **Test:** the expected failure `IdleSettingsRestoreTest.BackupDoesNotBringBackSettingsThatWereCleared`.
+- **How it showed:** after `channel create` with a delay, a backup, `channel end` and a restore, the name's next show had the old delay.
+- **Cause:** `restore_snapshot` kept every expired entry of the backup, because only ingests held such entries and they may have restarted.
+- **Fix:** [Every view now has these entries](bug-restore-drops-idle-settings.md), so the newest view alone decides which exist. The backup only supplies a configuration that no view has.
+- **Cost:** See there.
+- **Test:** `IdleSettingsRestoreTest.BackupDoesNotBringBackSettingsThatWereCleared`, which showed the bug before the fix.

@@ -69,7 +69,8 @@ void CacheUpdater::encode_view() {
   if (view_.get_version().number < loaded_view_.version.number) return;
   DirectoryUpdate snapshot = view_.make_snapshot();
   for (ChannelEntry& channel : snapshot.channels) {
-    if (std::ranges::count(list_remaining_holders(channel, view_.get_nodes()), options_.self_id) == 0)
+    if (!channel.is_expired &&
+        std::ranges::count(list_remaining_holders(channel, view_.get_nodes()), options_.self_id) == 0)
       channel.config.reset();
   }
   cache_.stored_view = encode_to_bytes(snapshot);

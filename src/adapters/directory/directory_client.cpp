@@ -30,13 +30,6 @@ void send_snapshot(Link& link, DirectoryUpdate snapshot, const FetchView& reques
   link.send(snapshot);
 }
 
-void remove_expired_entries(DirectoryUpdate& update) {
-  for (const ChannelEntry& channel : update.channels) {
-    if (channel.is_expired) update.removed_channels.push_back(channel.id);
-  }
-  std::erase_if(update.channels, [](const ChannelEntry& channel) { return channel.is_expired; });
-}
-
 bool may_dial(Role role, const NodeEntry& peer) {
   if (peer.state != NodeState::up || is_processor(role)) return false;
   return peer.role == Role::merger || (role == Role::merger && is_processor(peer.role)) ||
@@ -65,6 +58,7 @@ class DirectoryClient::Impl {
     self_ = self;
     self_.id = options_.self_id;
     self_.protocol_version = peer_protocol_version;
+    if (self_.role != Role::ingest) view_.hide_expired_entries();
     handlers_ = std::move(handlers);
     load_timer_.emplace(runtime_, load_report_interval, [this] {
       record_pause();
@@ -375,7 +369,6 @@ class DirectoryClient::Impl {
   void apply_update(DirectoryUpdate update) {
     const bool has_block_change =
         update.is_snapshot || !update.blocks.empty() || !update.removed_blocks.empty();
-    if (self_.role != Role::ingest) remove_expired_entries(update);
     const ViewChanges changes = view_.apply_update(std::move(update));
     // The cluster id is durable before any handler stores data of that cluster.
     const bool stores_view = self_.role == Role::merger;

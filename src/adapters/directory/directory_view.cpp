@@ -23,6 +23,7 @@ ViewChanges DirectoryView::apply_update(DirectoryUpdate update) {
   if (update.is_snapshot) {
     update.removed_nodes = list_absent_ids(nodes_, update.nodes);
     update.removed_channels = list_absent_ids(channels_, update.channels);
+    for (const ChannelId id : list_absent_ids(hidden_channels_, update.channels)) hidden_channels_.erase(id);
     blocks_.clear();
   }
   blocks_.insert(update.blocks.begin(), update.blocks.end());
@@ -37,9 +38,16 @@ ViewChanges DirectoryView::apply_update(DirectoryUpdate update) {
   }
   for (ChannelEntry& channel : update.channels) {
     const ChannelId id = channel.id;
-    if (put_channel(std::move(channel))) changes.channels.push_back(id);
+    if (hides_expired_entries_ && channel.is_expired) {
+      put_hidden_channel(std::move(channel));
+      if (erase_channel(id)) changes.channels.push_back(id);
+    } else {
+      hidden_channels_.erase(id);
+      if (put_channel(std::move(channel))) changes.channels.push_back(id);
+    }
   }
   for (const ChannelId id : update.removed_channels) {
+    hidden_channels_.erase(id);
     if (erase_channel(id)) changes.channels.push_back(id);
   }
   return changes;
@@ -49,6 +57,9 @@ DirectoryUpdate DirectoryView::make_snapshot() const {
   DirectoryUpdate snapshot{.version = version_, .next_channel_id = next_channel_id_, .is_snapshot = true};
   for (const auto& [id, node] : nodes_) snapshot.nodes.push_back(node);
   for (const auto& [id, channel] : channels_) snapshot.channels.push_back(channel);
+  for (const auto& [id, channel] : hidden_channels_) snapshot.channels.push_back(channel);
+  std::ranges::inplace_merge(snapshot.channels, snapshot.channels.begin() + std::ssize(channels_), {},
+                             &ChannelEntry::id);
   snapshot.blocks.assign(blocks_.begin(), blocks_.end());
   return snapshot;
 }
@@ -90,6 +101,13 @@ bool DirectoryView::put_channel(ChannelEntry channel) {
   }
   stored = std::move(channel);
   return true;
+}
+
+void DirectoryView::put_hidden_channel(ChannelEntry channel) {
+  ChannelEntry& stored = hidden_channels_[channel.id];
+  const ChannelEntry* known = channels_.contains(channel.id) ? find_channel(channel.id) : &stored;
+  if (!channel.config && known->name == channel.name) channel.config = known->config;
+  stored = std::move(channel);
 }
 
 bool DirectoryView::set_blocked(const AccessBlock& block, bool is_blocked) {

@@ -19,6 +19,8 @@ class DirectoryView {
  public:
   /// An entry of `update` that has no configuration keeps the one that the view holds.
   ViewChanges apply_update(DirectoryUpdate update);
+  /// From now on, only make_snapshot returns the entries with `is_expired` that apply_update receives.
+  void hide_expired_entries() { hides_expired_entries_ = true; }
   /// Returns the whole view, with its configurations.
   DirectoryUpdate make_snapshot() const;
 
@@ -42,12 +44,16 @@ class DirectoryView {
   bool set_blocked(const AccessBlock& block, bool is_blocked);
 
  private:
+  void put_hidden_channel(ChannelEntry channel);
+
   ViewVersion version_;
   ChannelId next_channel_id_{1};
   std::map<NodeId, NodeEntry> nodes_;
   std::map<ChannelId, ChannelEntry> channels_;
   std::map<std::string, std::set<ChannelId>> incarnations_;
   std::set<AccessBlock> blocks_;
+  bool hides_expired_entries_ = false;
+  std::map<ChannelId, ChannelEntry> hidden_channels_;
 };
 
 }  // namespace tracksplit

@@ -73,6 +73,7 @@ struct EncodedDirectoryUpdate {
 };
 
 /// Precedes a DirectoryUpdate, for each of its channels: to ingests, and to the mergers that hold a replica.
+/// That of an expired entry goes to all mergers.
 struct ChannelConfigNotice {
   static constexpr MessageType type = 203;
   ChannelId channel = ChannelId::none;

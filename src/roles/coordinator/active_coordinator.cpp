@@ -128,7 +128,7 @@ void ActiveCoordinator::record_merger_contact(const RegisterNode& registration) 
   // If every merger has restarted, nothing shows whether the store is a backup that lacks the latest
   // channels.
   if (contacted_mergers_.size() == 1 && !has_running_merger_ && registry_.count_mergers() != 0)
-    state_.skip_channel_ids();
+    state_.skip_channel_ids(monitor_.get_unix_time());
 }
 
 bool ActiveCoordinator::is_store_verified() const {
@@ -526,7 +526,7 @@ void ActiveCoordinator::complete_recovery() {
   state_.restore_snapshot(*snapshot, !is_same_cluster || !has_merger_view);
   if (!is_same_cluster) state_.set_blocked(make_superseded_cluster_block(base_version_.cluster_id), true);
   stop_blocked_channels(state_);
-  if (!has_running_merger_) state_.skip_channel_ids();
+  if (!has_running_merger_) state_.skip_channel_ids(monitor_.get_unix_time());
   missing_configs_ = MissingConfigs(state_);
   lifecycle_.emplace(state_, counters_);
   for (const ChannelEntry& entry : edited_entries) {

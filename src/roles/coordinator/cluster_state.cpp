@@ -17,8 +17,10 @@ constexpr int64_t record_overhead_bytes = 48;
 constexpr int64_t weight_per_record = 20;
 /// The log outlives the retention time by up to one checkpoint interval and one segment.
 constexpr Duration truncation_lag = 10s;
-/// Far more channels than can start before a merger stores its view.
+/// Far more channels than can start before a merger stores its view, or in one second.
 constexpr uint64_t skipped_id_count = 1'000'000;
+/// Keeps ids below 2^53, so that they are exact as JSON numbers, even if a clock is wrong.
+constexpr Duration max_unix_time = 8'000'000'000s;
 
 template <class Key>
 void add_count(std::map<Key, int64_t>& counts, Key key, int64_t amount) {
@@ -221,8 +223,12 @@ void ClusterState::reserve_channel_id(ChannelId id) {
   next_channel_id_ = std::max(next_channel_id_, ChannelId{to_integer(id) + 1});
 }
 
-void ClusterState::skip_channel_ids() {
-  next_channel_id_ = ChannelId{to_integer(next_channel_id_) + skipped_id_count};
+void ClusterState::skip_channel_ids(Duration unix_time) {
+  const uint64_t next_id = to_integer(next_channel_id_);
+  const uint64_t second_count = std::clamp<int64_t>(unix_time / 1s, 0, max_unix_time / 1s);
+  // has_had_channels needs the remainder.
+  next_channel_id_ = ChannelId{
+      std::max(next_id + skipped_id_count, second_count * skipped_id_count + next_id % skipped_id_count)};
 }
 
 bool ClusterState::has_had_channels() const {
@@ -241,10 +247,12 @@ void ClusterState::restore_snapshot(const DirectoryUpdate& snapshot, bool keeps_
     if (can_be_allowed && !keeps_all_blocks) restore_block(block);
   }
   std::ranges::for_each(restored_blocks, restore_block);
-  // Only ingests know the entries that keep an operator's settings, and they may have restarted.
-  std::vector<ChannelEntry> expired_entries;
-  for (const auto& [id, channel] : view_.get_channels()) {
-    if (channel.is_expired) expired_entries.push_back(channel);
+  // The configuration of an expired entry is final, and the view of an edge lacks it.
+  std::vector<ChannelEntry> channels = snapshot.channels;
+  for (ChannelEntry& channel : channels) {
+    const ChannelEntry* stored = view_.find_channel(channel.id);
+    if (!channel.config && stored != nullptr && stored->is_expired && stored->name == channel.name)
+      channel.config = stored->config;
   }
   while (!view_.get_channels().empty()) remove_channel(view_.get_channels().begin()->first);
   while (!view_.get_nodes().empty()) remove_node(view_.get_nodes().begin()->first);
@@ -252,10 +260,7 @@ void ClusterState::restore_snapshot(const DirectoryUpdate& snapshot, bool keeps_
     if (view_.get_blocks().contains(make_lost_merger_block(node.id))) node.state = NodeState::lost;
     put_node(node);
   }
-  for (const ChannelEntry& channel : snapshot.channels) put_channel(channel);
-  for (const ChannelEntry& channel : expired_entries) {
-    if (view_.find_channel(channel.id) == nullptr) put_channel(channel);
-  }
+  for (ChannelEntry& channel : channels) put_channel(std::move(channel));
   next_channel_id_ = std::max(next_channel_id_, snapshot.next_channel_id);
 }
 

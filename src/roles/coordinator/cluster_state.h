@@ -157,7 +157,8 @@ class ClusterState {
   /// Makes every later channel id exceed `id`.
   void reserve_channel_id(ChannelId id);
   /// Skips the ids of the channels that may have started after the store's backup and every stored view.
-  void skip_channel_ids();
+  /// `unix_time` also puts the next id above those of an earlier restore of the same backup.
+  void skip_channel_ids(Duration unix_time);
   bool has_had_channels() const;
 
   /// Replaces the directory by `snapshot`, as uncommitted changes. The blocks that were added or removed

@@ -30,6 +30,9 @@ class ReusedIdTest : public ScriptedRunTest {
     run_for(5s);
   }
 
+  /// A time before 1970 counts as zero, so each restore then skips the same ids.
+  void stop_clocks() { get_cluster().set_unix_time_offset(-24h); }
+
   ChannelId find_channel_id(const std::string& name) {
     const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
     const ChannelEntry* entry = directory.find_channel_by_name(name);
@@ -40,6 +43,7 @@ class ReusedIdTest : public ScriptedRunTest {
     run->start_channels();
     run_for(3s);
     const ChannelId id = find_channel_id("news");
+    EXPECT_NE(id, ChannelId::none);
     replicas = list_replicas();
     get_workload().get_publisher_host().pause();
     restore_backup();
@@ -67,7 +71,7 @@ class ReusedIdTest : public ScriptedRunTest {
 };
 
 TEST_F(ReusedIdTest, NewChannelSkipsTheIdOfAStoredLog) {
-  // The second restore skips only the same ids as this one.
+  stop_clocks();
   restore_backup();
   const ChannelId id = start_and_forget_channel();
   start_replicas();
@@ -79,7 +83,14 @@ TEST_F(ReusedIdTest, NewChannelSkipsTheIdsOfMergersThatReturnLate) {
   EXPECT_GT(start_other_channel(), id);
 }
 
+TEST_F(ReusedIdTest, SecondRestoreOfOneBackupSkipsTheIdsSinceTheFirst) {
+  restore_backup();
+  const ChannelId id = start_and_forget_channel();
+  EXPECT_GT(start_other_channel(), id);
+}
+
 TEST_F(ReusedIdTest, MergerThatReturnsLateDiscardsItsLogOfAReusedId) {
+  stop_clocks();
   restore_backup();
   const ChannelId id = start_and_forget_channel();
   ASSERT_EQ(start_other_channel(), id);

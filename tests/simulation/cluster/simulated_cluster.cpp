@@ -146,8 +146,12 @@ std::unique_ptr<Service> SimulatedCluster::create_service(SimulatedNode& node, S
       .name = host.get_name(), .zone = node.zone, .listen_address = node.get_peer_address()};
   switch (node.role) {
     case Role::coordinator:
-      return std::make_unique<Coordinator>(host, process.metadata_store.emplace(host, metadata_),
-                                           CoordinatorOptions{.node = options, .policy = options_.policy});
+      return std::make_unique<Coordinator>(
+          host, process.metadata_store.emplace(host, metadata_),
+          CoordinatorOptions{.node = options, .policy = options_.policy, .monitor = {.get_unix_time = [this] {
+                                                                           return unix_time_offset_ +
+                                                                                  simulation_.get_time();
+                                                                         }}});
     case Role::ingest:
       return std::make_unique<Ingest>(
           host, *process.directory,

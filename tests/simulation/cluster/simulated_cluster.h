@@ -81,6 +81,8 @@ class SimulatedCluster {
   SimulatedNode* find_node(NodeId id);
   std::vector<std::string> list_client_addresses(Role role);
   MemoryStoreState& get_metadata() { return metadata_; }
+  /// The coordinators' Unix time is the simulated time plus `offset`.
+  void set_unix_time_offset(Duration offset) { unix_time_offset_ = offset; }
   /// True once every running node has found itself in the directory.
   bool is_ready() const;
   void add_entry_observer(EntryObserver observer) { entry_observers_.push_back(std::move(observer)); }
@@ -118,6 +120,7 @@ class SimulatedCluster {
   Simulation& simulation_;
   const SimulatedClusterOptions options_;
   MemoryStoreState metadata_;
+  Duration unix_time_offset_ = 1'800'000'000s;
   std::vector<EntryObserver> entry_observers_;
   std::function<void(const SimulatedNode&, bool is_rollback)> disk_loss_observer_;
   bool is_repair_required_ = false;

@@ -62,7 +62,9 @@ bool replaces_settings(const ClusterState& state, const ChannelEntry& channel) {
 bool keeps_operator_settings(const ClusterState& state, const ChannelEntry& channel) {
   // A later incarnation has inherited them, but its start may still be withdrawn.
   const ChannelEntry& latest = *state.get_view().find_channel_by_name(channel.name);
-  if (!channel.config || (latest.id != channel.id && latest.state != ChannelState::starting)) return false;
+  if (latest.id != channel.id && latest.state != ChannelState::starting) return false;
+  // After a restore, the next merger that registers supplies the configuration.
+  if (!channel.config) return channel.is_expired && !channel.is_ended_by_operator && !channel.is_stopped;
   const OperatorSettings created = get_operator_settings(&channel, channel.config->request.format);
   return restricts_publisher(state.get_policy(), created, *channel.config) ||
          (awaits_publisher(state, channel) && created != OperatorSettings{}) ||

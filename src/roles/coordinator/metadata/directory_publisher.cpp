@@ -12,8 +12,10 @@ Bytes encode_without_configs(DirectoryUpdate update) {
 }
 
 bool needs_config(const DirectoryPublisher::Subscriber& subscriber, const ChannelEntry& channel) {
+  // An expired entry can outlast all mergers of its placement, so every merger stores its settings.
   return channel.config &&
-         (subscriber.role == Role::ingest || contains_node(channel.replicas, subscriber.node) ||
+         (subscriber.role == Role::ingest || (subscriber.role == Role::merger && channel.is_expired) ||
+          contains_node(channel.replicas, subscriber.node) ||
           contains_node(channel.retiring, subscriber.node));
 }
 

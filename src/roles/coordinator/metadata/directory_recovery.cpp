@@ -63,22 +63,11 @@ void DirectoryRecovery::add_view(const NodeEntry& node, DirectoryUpdate snapshot
     merger_blocks_ = snapshot.blocks;
   }
   configs_.take_copies(snapshot);
-  if (node.role == Role::ingest && snapshot.version.number > ingest_version_) {
-    ingest_version_ = snapshot.version.number;
-    expired_entries_.clear();
-    for (const ChannelEntry& channel : snapshot.channels) {
-      if (channel.is_expired) expired_entries_.emplace(channel.id, channel);
-    }
-  }
   if (!newest_ || snapshot.version.number > newest_->version.number) newest_ = std::move(snapshot);
 }
 
 std::optional<DirectoryUpdate> DirectoryRecovery::take_snapshot() {
   if (!newest_) return std::nullopt;
-  for (const ChannelEntry& channel : newest_->channels) expired_entries_.erase(channel.id);
-  for (auto& [id, channel] : expired_entries_) {
-    if (id < newest_->next_channel_id) newest_->channels.push_back(std::move(channel));
-  }
   for (ChannelEntry& channel : newest_->channels) configs_.update_entry(channel);
   // An epoch makes the restore drop blocks, so only a merger's counts.
   std::erase_if(newest_->blocks,

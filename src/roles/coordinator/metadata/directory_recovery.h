@@ -50,9 +50,6 @@ class DirectoryRecovery {
   /// Of the newest view of a merger.
   uint64_t merger_version_ = 0;
   std::vector<AccessBlock> merger_blocks_;
-  /// Of the newest view of an ingest. The other roles omit expired entries.
-  uint64_t ingest_version_ = 0;
-  std::map<ChannelId, ChannelEntry> expired_entries_;
   bool has_disputed_block_ = false;
   ConfigCopies configs_;
 };

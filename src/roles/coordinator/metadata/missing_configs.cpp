@@ -6,8 +6,8 @@ namespace tracksplit {
 namespace {
 
 bool is_holder(const ChannelEntry* channel, NodeId merger) {
-  return channel != nullptr &&
-         (contains_node(channel->replicas, merger) || contains_node(channel->retiring, merger));
+  return channel != nullptr && (channel->is_expired || contains_node(channel->replicas, merger) ||
+                                contains_node(channel->retiring, merger));
 }
 
 }  // namespace

@@ -102,9 +102,22 @@ TEST_F(IdleSettingsRestoreTest, MergersHaveThem) {
   simulation_.run_for(10s);
   start_node(*ingest_);
   wait_for_nodes();
-  if (get_view().find_channel_by_name("idle") == nullptr)
-    GTEST_SKIP() << "known issue: mergers omit the entry that keeps the settings";
   expect_restored_settings();
+}
+
+TEST_F(IdleSettingsRestoreTest, MergerThatNeverHeldTheLogHasThemOnItsDiskAndReturnsLate) {
+  TestNode& new_merger = add_merger(0);
+  simulation_.run_for(3s);
+  kill_node(*ingest_);
+  for (TestNode* merger : mergers_) kill_node(*merger);
+  replace_store({});
+  simulation_.run_for(10s);
+  start_node(new_merger);
+  simulation_.run_for(5s);
+  for (int zone_index = 1; zone_index < 3; ++zone_index) add_merger(zone_index);
+  start_node(*ingest_);
+  expect_restored_settings();
+  EXPECT_EQ(new_merger.directory->find_channel(ChannelId{1}), nullptr);
 }
 
 TEST_F(IdleSettingsRestoreTest, BackupHasThem) {
@@ -476,9 +489,7 @@ TEST_F(IdleSettingsRestoreTest, BackupDoesNotBringBackSettingsThatWereCleared) {
   ASSERT_EQ(get_view().find_channel_by_name("idle"), nullptr);
   replace_store(backup);
   heal_partitions();
-  const Duration playout_delay = get_entry(start_channel("idle")).config.value().request.playout_delay;
-  if (!HasFailure() && playout_delay == 1s) GTEST_SKIP() << "known issue: the cleared settings have returned";
-  EXPECT_EQ(playout_delay, 0s);
+  EXPECT_EQ(get_entry(start_channel("idle")).config.value().request.playout_delay, 0s);
 }
 
 /// Expected failures; see tests/known_issues/README.md.
