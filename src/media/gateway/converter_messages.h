@@ -46,6 +46,9 @@ struct ConversionRequest {
   bool is_last = false;
   /// Zero is unlimited.
   uint32_t max_audio_kbps = 0;
+  /// In the first request to the successor of a failed converter: the last output of that one. The output
+  /// continues directly after it, in its format.
+  std::optional<MediaFrame> previous_audio_packet;
 };
 
 /// Also reads the layout of version 0.2.0. Throws ProtocolError.

@@ -35,6 +35,10 @@ bool is_runnable_or_reading(pid_t process_id) {
 
 ConverterProcess::ConverterProcess(ConverterPool& pool, std::function<void()> on_change)
     : pool_(pool), on_change_(std::move(on_change)) {
+  start_process();
+}
+
+void ConverterProcess::start_process() {
   try {
     program_ = pool_.launcher.start_executable(pool_.program);
   } catch (const std::exception& error) {
@@ -55,13 +59,30 @@ bool ConverterProcess::reserve_cores(double cores) {
 }
 
 void ConverterProcess::send_request(const ConversionRequest& request) {
-  if (failure_) return;
   if (requests_.size() > max_queued_media_size) {
     throw MediaError(fmt::format("{} bytes are waiting for conversion", requests_.size()));
   }
   ++unanswered_count_;
+  history_.add_request(request);
+  if (failure_) return;
   write_frame(requests_, request);
   flush_requests();
+}
+
+bool ConverterProcess::restart_process() {
+  const auto requests = retried_count_ == 0 ? history_.build_replay() : std::nullopt;
+  if (!requests) return false;
+  start_process();
+  failure_.reset();
+  wait_.reset();
+  has_answered_ = false;
+  requests_ = {};
+  splitter_ = {};
+  replayed_count_ = requests->size() - unanswered_count_;
+  retried_count_ = std::max<size_t>(unanswered_count_, 1);
+  for (const ConversionRequest& request : *requests) write_frame(requests_, request);
+  flush_requests();
+  return true;
 }
 
 void ConverterProcess::discard_results() {
@@ -78,7 +99,7 @@ std::optional<ConversionResult> ConverterProcess::take_result() {
 
 // A converter that is only starved of CPU time is left alone: its successor would be no faster.
 void ConverterProcess::check_progress(Instant now) {
-  if (failure_ || unanswered_count_ == 0) return;
+  if (failure_ || get_unanswered_count() == 0) return;
   const pid_t process_id = program_->get_process_id();
   const Duration cpu_time = read_cpu_time(process_id);
   if (!wait_) wait_ = Wait{now, cpu_time, now, cpu_time};
@@ -117,13 +138,26 @@ void ConverterProcess::read_results() {
   has_answered_ = true;
   splitter_.add_input(Bytes::copy_from(ByteSpan(buffer).first(size)));
   while (const std::optional<Frame> frame = splitter_.take_frame(max_queued_media_size)) {
-    if (unanswered_count_ == 0) throw ProtocolError("sent a result without a request");
-    --unanswered_count_;
-    if (discarded_count_ == 0) {
-      results_.push_back(decode<ConversionResult>(frame->body));
-    } else {
-      --discarded_count_;
-    }
+    if (get_unanswered_count() == 0) throw ProtocolError("sent a result without a request");
+    handle_result(decode<ConversionResult>(frame->body));
+  }
+}
+
+void ConverterProcess::handle_result(ConversionResult result) {
+  // A decoder that starts later may output a picture in an earlier result than its predecessor would have.
+  std::ranges::move(result.frames, std::back_inserter(replayed_frames_));
+  if (replayed_count_ > 0) {
+    --replayed_count_;
+    return;
+  }
+  result.frames = std::exchange(replayed_frames_, {});
+  history_.add_result(result);
+  --unanswered_count_;
+  if (retried_count_ > 0) --retried_count_;
+  if (discarded_count_ == 0) {
+    results_.push_back(std::move(result));
+  } else {
+    --discarded_count_;
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include "adapters/stage/program_launcher.h"
 #include "base/net/frame_splitter.h"
-#include "media/gateway/converter_messages.h"
+#include "media/gateway/conversion_history.h"
 
 namespace tracksplit {
 
@@ -35,7 +35,11 @@ class ConverterProcess {
   /// Declares a process that hangs failed. Must be called periodically, with the observed time.
   void check_progress(Instant now);
 
-  size_t get_unanswered_count() const { return unanswered_count_; }
+  /// After a failure, continues in a new process without losing a frame. Returns false if the history is
+  /// incomplete, or if the previous such attempt has failed: the input may be the cause. Throws MediaError.
+  bool restart_process();
+
+  size_t get_unanswered_count() const { return unanswered_count_ + replayed_count_; }
   /// Why no further result will come.
   const std::optional<std::string>& get_failure() const { return failure_; }
 
@@ -48,9 +52,11 @@ class ConverterProcess {
     Duration last_cpu_time{};
   };
 
+  void start_process();
   void record_failure(std::string_view cause);
   void handle_events();
   void read_results();
+  void handle_result(ConversionResult result);
   void flush_requests();
 
   ConverterPool& pool_;
@@ -62,6 +68,12 @@ class ConverterProcess {
   std::deque<ConversionResult> results_;
   size_t unanswered_count_ = 0;
   size_t discarded_count_ = 0;
+  ConversionHistory history_;
+  /// Of the requests that the previous process has answered: how many this one has not, and their new frames.
+  size_t replayed_count_ = 0;
+  std::vector<MediaFrame> replayed_frames_;
+  /// The latest restart has succeeded after this many further results.
+  size_t retried_count_ = 0;
   std::optional<Wait> wait_;
   bool has_answered_ = false;
   std::optional<std::string> failure_;

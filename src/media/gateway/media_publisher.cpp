@@ -81,6 +81,8 @@ std::string MediaPublisher::explain_missing_picture() {
 const char* MediaPublisher::take_loss() {
   if (normalizer_.take_converter_restart())
     return "has lost frames because its converter failed and was restarted";
+  if (normalizer_.take_converter_replay())
+    return "was delayed because its converter failed and was restarted";
   if (std::exchange(has_rejected_video_, false))
     return "sends video that is too late for the output, which skips it up to the next keyframe";
   if (std::exchange(has_unknown_outcome_, false))

@@ -168,6 +168,13 @@ void StreamNormalizer::handle_result(ConverterProcess& converter, ConversionResu
 }
 
 void StreamNormalizer::check_converters() {
+  for (const std::weak_ptr<ConverterProcess>& running : running_converters_) {
+    const auto converter = running.lock();
+    const std::optional<std::string> failure = converter ? converter->get_failure() : std::nullopt;
+    if (!failure || !converter->restart_process()) continue;
+    has_replayed_requests_ = true;
+    spdlog::warn("repeating the requests of a converter in a new process: cause={:?}", *failure);
+  }
   for (const Source source : all_sources) {
     if (!converters_[source] || !converters_[source]->get_failure()) continue;
     const std::string failure = *converters_[source]->get_failure();

@@ -34,6 +34,8 @@ class StreamNormalizer {
   VideoRouter& get_video() { return video_; }
   /// Returns whether a converter has failed, and lost the frames that it held, since the previous call.
   bool take_converter_restart() { return std::exchange(has_restarted_converter_, false); }
+  /// Likewise for a failure that has only delayed the frames.
+  bool take_converter_replay() { return std::exchange(has_replayed_requests_, false); }
   bool is_idle() const { return entries_.empty(); }
   /// Only the local clock then shows that the stream goes on during a still picture.
   bool has_only_video() const;
@@ -52,7 +54,7 @@ class StreamNormalizer {
   bool start_converter(Source source);
   void send_request(ConversionRequest request);
   void handle_result(ConverterProcess& converter, ConversionResult result);
-  /// Replaces failed converters, unless those of one source keep failing.
+  /// Replaces failed converters, unless those of one source keep losing frames.
   void check_converters();
   double estimate_cores(Source source) const;
 
@@ -75,6 +77,7 @@ class StreamNormalizer {
   PerSource<std::deque<Instant>> failure_times_;
   Instant observed_time_;
   bool has_restarted_converter_ = false;
+  bool has_replayed_requests_ = false;
 };
 
 }  // namespace tracksplit

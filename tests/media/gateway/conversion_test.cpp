@@ -2,10 +2,12 @@
 
 #include <sys/socket.h>
 
+#include "base/core/program_paths.h"
 #include "base/net/socket.h"
 #include "media/aac/adts.h"
 #include "media/gateway/gateway_fixture.h"
 #include "media/gateway/rtmp_samples.h"
+#include "media/gateway/stream_normalizer.h"
 #include "media/gateway/transport_stream_parser.h"
 #include "media/h264/nal_units.h"
 #include "media/h264/sequence_parameters.h"
@@ -427,6 +429,56 @@ TEST_F(ConversionTest, StreamContinuesAfterItsConvertersCrash) {
   const SourceTime expected_time = units.video.back().timestamp + 3s;
   EXPECT_TRUE(run_until(
       [&] { return std::min(units.video.back().timestamp, units.audio.back().timestamp) > expected_time; }));
+}
+
+/// Before each of `crash_indices`, the converters get 20 frames that they do not answer, and are killed.
+PerSource<std::vector<Unit>> normalize_frames(const std::vector<MediaFrame>& frames,
+                                              const std::set<size_t>& crash_indices) {
+  EventLoop loop;
+  ProgramLauncher launcher(loop, loop.get_poller(), {});
+  ConverterPool pool{launcher, get_program_directory() / converter_program_name, 8};
+  PerSource<std::vector<Unit>> units;
+  const auto add_unit = [&](const MediaFrame& frame) {
+    units[frame.source].push_back({.source = frame.source,
+                                   .flags = frame.is_keyframe ? unit_flags::keyframe : uint8_t{0},
+                                   .timestamp = SourceTime(frame.decode_time),
+                                   .payload = frame.payload});
+  };
+  StreamNormalizer normalizer(pool, {.on_frame = add_unit, .on_ready = [&] { loop.stop(); }});
+  const auto wait_for_results = [&] {
+    for (normalizer.emit_frames(); !normalizer.is_idle(); normalizer.emit_frames()) loop.run();
+  };
+  normalizer.set_max_kbps({2000, 128});
+  for (size_t index = 0; index < frames.size(); ++index) {
+    if (crash_indices.contains(index + 20)) {
+      wait_for_results();
+      EXPECT_GE(kill_converters(SIGSTOP), 2);
+    }
+    if (crash_indices.contains(index)) kill_converters();
+    const Instant now(frames[index].decode_time);
+    normalizer.add_frame(frames[index], now, now);
+  }
+  normalizer.finish_stream();
+  wait_for_results();
+  EXPECT_FALSE(normalizer.take_converter_restart());
+  return units;
+}
+
+TEST_F(ConversionTest, CrashOfTheConvertersLosesNoFrame) {
+  for (const char* arguments : {"-c:v mpeg2video -bf 2 -g 45 -c:a mp2",
+                                "-c:v libx265 -x265-params log-level=none:pools=none -c:a libmp3lame"}) {
+    SCOPED_TRACE(arguments);
+    const std::vector<MediaFrame> frames =
+        encode_frames({.duration_s = 5.3, .sample_rate = 44100, .extra_arguments = arguments});
+    const PerSource<std::vector<Unit>> expected = normalize_frames(frames, {});
+    units = normalize_frames(frames, {100, 170, 240, frames.size() - 1});
+    for (const Source source : all_sources) {
+      ASSERT_EQ(units[source].size(), expected[source].size());
+      for (size_t index = 0; index < units[source].size(); ++index)
+        ASSERT_LE(abs(units[source][index].timestamp - expected[source][index].timestamp), 10us) << index;
+    }
+    expect_synchronized_output(5, analyze_clip(expected).get_max_skew() + 1ms);
+  }
 }
 
 TEST_F(ConversionTest, HungConverterIsReplacedAndReported) {

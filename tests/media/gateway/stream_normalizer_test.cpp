@@ -44,9 +44,12 @@ TEST(StreamNormalizerTest, RestartsAreLimitedPerSourceAndExpire) {
       normalizer.add_frame({.source = Source::audio, .codec = Codec::mpeg_audio, .decode_time = time},
                            Instant(time), observed_time);
     }
-    normalizer.handle_tick(Instant(time), observed_time);
-    normalizer.handle_tick(Instant(time), observed_time += 30s);
-    normalizer.emit_frames();
+    // The second failure is that of the replay.
+    for (int count = 0; count < 2; ++count) {
+      normalizer.handle_tick(Instant(time), observed_time);
+      normalizer.handle_tick(Instant(time), observed_time += 30s);
+      normalizer.emit_frames();
+    }
     return normalizer.take_converter_restart();
   };
   for (int count = 0; count < 3; ++count) ASSERT_TRUE(fail_converters());

@@ -25,6 +25,10 @@ ConversionResult AudioConverter::convert_frame(const ConversionRequest& request)
     splice_time_ = request.audio_splice_time;
     output_format_ = parse_adts_header(request.frame.value().payload).value().format;
   }
+  if (const std::optional<MediaFrame>& packet = request.previous_audio_packet) {
+    output_format_ = parse_adts_header(packet->payload).value().format;
+    resume_time_ = packet->decode_time + output_format_.get_duration(1);
+  }
   if (request.frame) decoder_.decode_frame(*request.frame);
   // A running stream must not wait for the clock's lookahead.
   if (request.audio_splice_time) clock_.flush();
@@ -70,10 +74,22 @@ void AudioConverter::handle_frame_time(std::optional<Duration> time) {
       run_packet_count_ -= replayed_audio_packet_count;
       run_sample_count_ -= int64_t{replayed_audio_packet_count} * AacFormat::frame_sample_count;
     }
+    if (run_start_time_ < resume_time_) skip_to_resume_time();
   }
   run_end_time_ = *time + Duration(1s) * frame->nb_samples / frame->sample_rate;
   resample_frame(*frame);
   compensate_drift();
+}
+
+void AudioConverter::skip_to_resume_time() {
+  const int64_t sample_count = (*resume_time_ - run_start_time_) * output_format_.get_sample_rate() / 1s;
+  const int64_t packet_count =
+      (sample_count + AacFormat::frame_sample_count - 1) / AacFormat::frame_sample_count;
+  // The first block starts with silence.
+  block_sample_count_ = static_cast<int>(packet_count * AacFormat::frame_sample_count - sample_count);
+  run_start_time_ = *resume_time_;
+  run_packet_count_ -= packet_count;
+  run_sample_count_ -= sample_count;
 }
 
 void AudioConverter::compensate_drift() {

@@ -17,6 +17,8 @@ class AudioConverter {
  private:
   void handle_decoded_frame(FfmpegPointer<AVFrame> frame);
   void handle_frame_time(std::optional<Duration> time);
+  /// Aligns the packets of the new run with `resume_time_`, and omits those before it.
+  void skip_to_resume_time();
   void resample_frame(AVFrame& frame);
   /// Adjusts the resampling ratio, so that the end of the output approaches `run_end_time_`.
   void compensate_drift();
@@ -32,6 +34,8 @@ class AudioConverter {
   uint32_t max_kbps_ = 0;
   /// Until the first run has started.
   std::optional<Duration> splice_time_;
+  /// Earlier samples have been output by another process.
+  std::optional<Duration> resume_time_;
   FfmpegPointer<SwrContext> resampler_;
   std::optional<AacEncoder> encoder_;
   AudioBlock block_;
