@@ -53,6 +53,12 @@ MergeState::MergeState(const ChannelConfig& config, LogIndex first_index, LogInd
 void MergeState::apply_record(const Record& record, std::vector<Release>& releases) {
   const LogIndex index = next_index_++;
   if (frame_loader_) {
+    if (const auto* retained = std::get_if<RetainedFrameRecord>(&record);
+        retained != nullptr && !retained->reference_frames.empty()) {
+      buffers_.add_grant({.track = video_track,
+                          .first_position = retained->frame.position,
+                          .reference_frames = retained->reference_frames});
+    }
     if (frame_loader_->add_record(config_, index, record)) return;
     if (index == checkpoint_index_) std::exchange(frame_loader_, std::nullopt)->fill_buffers(buffers_);
   }
@@ -138,11 +144,14 @@ std::vector<RetainedFrameRecord> MergeState::list_retained_frames() const {
     RetainedFrameRecord& record =
         records.emplace_back(RetainedFrameRecord{{position, frames[position].unit}});
     if (record.frame.unit.has_flag(unit_flags::decode_only)) continue;
+    const bool can_be_held =
+        config_.request.format == MediaFormat::h264_aac && position >= buffers_.get_first_frame();
+    if (can_be_held) record.reference_frames = buffers_.get_reference_results(position);
     for (size_t track = 0; track < config_.tracks.size(); ++track) {
       const TrackConfig& config = config_.tracks[track];
       if (config.source != Source::video || !config.get_lane().contains(position)) continue;
       record.decisions.push_back(buffers_.get_decision(track, position));
-      if (track == video_track) record.decisions.back().payload = {};
+      if (track == video_track && !can_be_held) record.decisions.back().payload = {};
     }
   }
   return records;

@@ -2,10 +2,15 @@
 
 #include <algorithm>
 
+#include "base/core/held_picture.h"
 #include "channel/merge/bundle_size.h"
 
 namespace tracksplit {
 namespace {
+
+/// A packager cannot replay more.
+constexpr size_t max_held_frame_count = 300;
+constexpr size_t max_held_picture_size = 2 * max_payload_size;
 
 void remove_payload(Unit& unit) {
   unit.payload = {};
@@ -21,6 +26,11 @@ bool is_private(const ChannelConfig& config, const TrackBuffers& buffers, TrackI
     return true;
   }
   return track_config.input && is_private(config, buffers, *track_config.input, position);
+}
+
+/// A frame that lacks only its analysis is not raw: the renderer has concealed it.
+bool is_private_frame(const ChannelConfig& config, const OutputUnit& frame) {
+  return frame.epochs.back() == Epoch{} && config.tracks[video_track].stage.privacy;
 }
 
 OutputUnit get_public_output(const ChannelConfig& config, const TrackBuffers& buffers, TrackIndex track,
@@ -64,6 +74,7 @@ void OutputMerger::prefetch_next_bundle(const TrackBuffers& buffers) const {
 }
 
 void OutputMerger::plan_bundles(const TrackBuffers& buffers, const InputState& input) {
+  keeps_references_ = input.keeps_references;
   if (final_bundle_ || progress_.is_finished) return;
   // Until the first frame, the buffers hold only its references.
   if (!input.sources.video.last_timestamp)
@@ -101,6 +112,7 @@ void OutputMerger::release_bundles(const TrackBuffers& buffers, std::vector<Rele
     while (is_releasable(buffers, output_index)) {
       if (progress_.outputs[output_index].next_bundle == fastest_bundle_) {
         VideoRelease video = build_video(buffers, fastest_bundle_++);
+        if (video.video.frames.empty()) video.held_picture = build_held_picture(buffers, video.bundle);
         if (video.is_join_point) progress_.last_join_bundle = video.bundle;
         releases.emplace_back(std::move(video));
       }
@@ -142,12 +154,43 @@ VideoRelease OutputMerger::build_video(const TrackBuffers& buffers, BundleIndex 
   }
 
   OutputUnit frame = buffers.get_output(video_track, position);
-  // A frame that lacks only its analysis is not raw: the renderer has concealed it.
-  release.is_private = frame.epochs.back() == Epoch{} && config_.tracks[video_track].stage.privacy;
+  release.is_private = is_private_frame(config_, frame);
   release.video.frames = buffers.list_reference_frames(position, is_restart);
   release.video.frames.push_back(std::move(frame));
   release.is_join_point = release.video.frames.front().unit.has_flag(unit_flags::keyframe);
   return release;
+}
+
+BundleVideo OutputMerger::build_held_picture(const TrackBuffers& buffers, BundleIndex bundle) const {
+  const PerSource<Position> start = get_bundle_start(bundle);
+  if (config_.request.format != MediaFormat::h264_aac || !keeps_references_ ||
+      start.video <= buffers.get_first_frame() || start.audio == bundle_ends_[bundle].audio)
+    return {};
+  const Unit& packet = buffers.get_units().audio[start.audio].unit;
+  const auto packet_count =
+      std::max<int64_t>(held_picture_interval / std::max<Duration>(packet.get_duration(), 1ms), 1);
+  if (to_integer(start.audio) % packet_count != 0 ||
+      packet.timestamp - buffers.get_units().video[start.video - 1].unit.timestamp < held_picture_interval)
+    return {};
+
+  BundleVideo picture;
+  std::vector<OutputUnit>& frames = picture.frames;
+  for (Position position = start.video;
+       frames.empty() || !frames.back().unit.has_flag(unit_flags::keyframe);) {
+    if (position == buffers.get_first_frame() || frames.size() >= max_held_frame_count) return {};
+    // The references before an incarnation's first frame have no output of their own.
+    if (buffers.get_units().video[--position].unit.has_flag(unit_flags::decode_only)) return {};
+    if (is_private_frame(config_, frames.emplace_back(buffers.get_output(video_track, position)))) return {};
+    const std::vector<OutputUnit> references = buffers.list_reference_frames(position, false);
+    frames.insert(frames.end(), references.rbegin(), references.rend());
+  }
+  std::ranges::reverse(frames);
+  size_t size = 0;
+  for (OutputUnit& frame : frames) {
+    frame.unit.flags |= unit_flags::decode_only;
+    size += frame.unit.payload.size();
+  }
+  return size <= max_held_picture_size ? std::move(picture) : BundleVideo{};
 }
 
 AudioRelease OutputMerger::build_audio(const TrackBuffers& buffers, size_t output_index) {

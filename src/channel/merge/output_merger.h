@@ -14,6 +14,8 @@ struct VideoRelease {
   bool is_private = false;
   SourceTime timestamp;
   BundleVideo video;
+  /// Usually empty, and always if `video` is not. See base/core/held_picture.h.
+  BundleVideo held_picture;
 };
 
 struct AudioRelease {
@@ -77,6 +79,8 @@ class OutputMerger {
   bool is_releasable(const TrackBuffers& buffers, size_t output_index) const;
   SourceTime get_bundle_time(const TrackBuffers& buffers, BundleIndex bundle) const;
   VideoRelease build_video(const TrackBuffers& buffers, BundleIndex bundle) const;
+  /// Returns no frames unless `bundle`, which has no video, is due to repeat a public picture.
+  BundleVideo build_held_picture(const TrackBuffers& buffers, BundleIndex bundle) const;
   AudioRelease build_audio(const TrackBuffers& buffers, size_t output_index);
 
   const ChannelConfig& config_;
@@ -87,6 +91,8 @@ class OutputMerger {
   /// The bundle after the end of the stream, which holds no unit and carries the remaining captions.
   std::optional<BundleIndex> final_bundle_;
   bool is_interrupted_ = false;
+  /// Of the InputState. It also means that every merger builds held pictures.
+  bool keeps_references_ = false;
 };
 
 }  // namespace tracksplit

@@ -30,6 +30,11 @@ class TrackBuffers {
   void add_unit(LogIndex index, const UnitRecord& record);
   void add_decision(const DecisionRecord& record);
   void add_grant(const GrantRecord& record);
+  /// Of the video's grant that starts at `position`.
+  std::vector<ReferenceResult> get_reference_results(Position position) const {
+    const auto found = reference_frames_.find(position);
+    return found == reference_frames_.end() ? std::vector<ReferenceResult>() : found->second;
+  }
   /// Keeps the frames from `history_start` to `position` only for the replays of new leases.
   void drop_frames_before(Position position, Position history_start);
   /// The log has repeated the frame at `position` as the entry at `index`.

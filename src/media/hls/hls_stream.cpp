@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/core/held_picture.h"
 #include "media/h264/renditions.h"
 
 namespace tracksplit {
@@ -128,7 +129,8 @@ void HlsStream::handle_probe_message(const Bundle& bundle) {
     return handle_error({ErrorCode::unavailable, "the channel's feed has closed"});
   live_index_ = description_.released_end - 1;
   const MediaSpan span = get_media_span(bundle).value_or(MediaSpan{});
-  const Duration duration = backfill_duration + (bundle.video.frames.empty() ? max_picture_hold : 0s);
+  const bool is_paused = bundle.video.frames.empty() || is_held_picture(bundle.video);
+  const Duration duration = backfill_duration + (is_paused ? max_picture_hold : 0s);
   const BundleIndex backfill_count =
       duration / std::clamp(span.end - span.start, min_bundle_interval, max_bundle_interval);
   // The probe starts at the last keyframe, which can be older: the picture may be still, or keyframes rare.

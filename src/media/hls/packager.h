@@ -59,8 +59,9 @@ class Packager {
   virtual PackagedPart package_part(const PartInput& input) = 0;
 };
 
-/// After this much audio without a frame, the video is black. The last picture will leave the log, and an
-/// edge that starts later must produce the same bytes. By then a merger requires a keyframe anyway.
+/// After this much audio without a frame or a held picture, the video is black. The last picture will leave
+/// the output, and an edge that starts later must produce the same bytes. By then a merger requires a
+/// keyframe anyway.
 inline constexpr Duration max_picture_hold = 15s;
 
 /// Repeats the last picture while there is no frame, and substitutes black frames for withheld video and

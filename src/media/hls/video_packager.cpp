@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/core/held_picture.h"
 #include "media/cmaf/picture_history.h"
 #include "media/cmaf/samples.h"
 #include "media/h264/black_frame.h"
@@ -18,6 +19,13 @@ constexpr int64_t max_macroblock_count = 36'864;
 /// Bounds how long a frame's presentation time can affect later frames.
 constexpr Duration max_presentation_lead = 1s;
 
+// The first held picture comes within two intervals of the last frame.
+static_assert(2 * held_picture_interval < max_picture_hold);
+
+bool has_new_frame(const Bundle& bundle) {
+  return !bundle.video.frames.empty() && !is_held_picture(bundle.video);
+}
+
 class VideoPackager final : public Packager {
  public:
   explicit VideoPackager(const CmafMuxer& muxer) : muxer_(muxer) {}
@@ -31,7 +39,7 @@ class VideoPackager final : public Packager {
     if (!span) return true;
     if (!preview_end_) preview_end_ = span->start + max_memory;
     if (span->start >= preview_end_) return true;
-    if (bundle.video.frames.empty() || bundle.video.frames.back().unit.has_flag(unit_flags::withheld))
+    if (!has_new_frame(bundle) || bundle.video.frames.back().unit.has_flag(unit_flags::withheld))
       return false;
     if (const auto parameters = h264::parse_sequence_parameters(bundle.video.frames.front().unit.payload);
         parameters && parameters->macroblock_count <= max_macroblock_count) {
@@ -47,7 +55,7 @@ class VideoPackager final : public Packager {
     if (input.bundles.empty()) describe_start(input, part);
     for (const Bundle& bundle : input.bundles) {
       add_bundle(bundle);
-      if (!bundle.video.frames.empty()) part.flags |= bundle.video.frames.back().unit.flags;
+      if (has_new_frame(bundle)) part.flags |= bundle.video.frames.back().unit.flags;
       if (&bundle == &input.bundles.front()) describe_start(input, part);
     }
     if (state_ == State::decodable && input.span.end - video_end_ >= min_filled_pause) hold_picture(input);
@@ -57,7 +65,7 @@ class VideoPackager final : public Packager {
       add_black_frame(1, {middle, input.span.end});
     }
     is_sample_end_known_ =
-        state_ != State::unknown || (!input.bundles.empty() && !input.bundles.back().video.frames.empty() &&
+        state_ != State::unknown || (!input.bundles.empty() && has_new_frame(input.bundles.back()) &&
                                      input.span.end - video_end_ < min_filled_pause);
     part.is_independent = !samples_.empty() && samples_.front().is_keyframe;
     if (samples_.empty()) return part;
@@ -85,6 +93,7 @@ class VideoPackager final : public Packager {
     const std::optional<MediaSpan> span = get_media_span(bundle);
     if (!span) return;
     const std::vector<OutputUnit>& frames = bundle.video.frames;
+    if (is_held_picture(bundle.video)) return restore_picture(frames, span->start);
     if (bundle.index == 0) {
       state_ = State::awaiting_keyframe;
       is_sample_end_known_ = true;
@@ -108,6 +117,18 @@ class VideoPackager final : public Packager {
           std::max(latest_presentation_time_, to_media_time(get_presentation_time(frame.unit)));
     }
     state_ == State::awaiting_keyframe ? add_black_frame(bundle.index, *span) : add_frames(frames, *span);
+  }
+
+  /// Brings this packager to the same state whether or not it has seen the original frames.
+  void restore_picture(const std::vector<OutputUnit>& frames, Duration time) {
+    if (std::exchange(state_, State::decodable) == State::unknown) sample_end_ = time;
+    audio_only_duration_ = 0us;
+    keyframe_ = frames.front().unit;
+    video_end_ = to_media_time(frames.back().unit.timestamp) + frames.back().unit.get_duration();
+    history_ = {};
+    for (const OutputUnit& frame : frames) {
+      if (!frame.unit.payload.empty()) history_.add_frame(frame.unit);
+    }
   }
 
   /// Continues the last picture to the end of the part.

@@ -150,8 +150,10 @@ struct PauseRecord {
 struct RetainedFrameRecord {
   static constexpr size_t base_field_count = 2;
   UnitRecord frame;
-  /// The renderer's has no payload.
+  /// The renderer's has a payload only if the frame can be part of a held picture.
   std::vector<DecisionRecord> decisions;
+  /// Likewise: those of the GrantRecord that starts at this frame.
+  std::vector<ReferenceResult> reference_frames;
 };
 
 /// Ends the lease of the paused video track. Its next frame is then output without earlier ones, so viewers

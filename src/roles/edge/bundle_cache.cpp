@@ -6,6 +6,7 @@
 
 #include "adapters/stage/synthetic_renditions.h"
 #include "base/core/checksum.h"
+#include "base/core/held_picture.h"
 #include "media/h264/renditions.h"
 
 namespace tracksplit {
@@ -101,6 +102,12 @@ void BundleCache::split_video(Entry& entry, const EncodedVideoPart& part) {
   if (part.is_private) withhold_pictures(video);
   // A copy, which keeps the cache from retaining receive buffers that hold mostly other channels' data.
   entry.video = part.is_private ? encode_to_bytes(video) : Bytes::copy_from(part.body.bytes.as_text());
+  if (is_held_picture(video)) {
+    entry.has_held_picture = true;
+    entry.other_videos = {std::move(entry.video), encode_to_bytes(BundleVideo{})};
+    entry.video = entry.other_videos.back();
+    return;
+  }
   if (video.frames.empty()) return;
   entry.frame_duration = video.frames.back().unit.get_duration();
   entry.has_replay = video.frames.size() > 1;

@@ -37,6 +37,8 @@ class BundleCache {
     std::bitset<max_rendition_count> keyframes;
     /// The video starts with decode-only frames, as after the takeover by a duplicate.
     bool has_replay = false;
+    /// Only `all_renditions` has it.
+    bool has_held_picture = false;
     /// Zero without a frame.
     Duration frame_duration{};
     /// The best rendition's encoded BundleVideo, shared by all outputs. Private pictures have been removed.

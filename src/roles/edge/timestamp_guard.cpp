@@ -1,5 +1,7 @@
 #include "roles/edge/timestamp_guard.h"
 
+#include "base/core/held_picture.h"
+
 namespace tracksplit {
 namespace {
 
@@ -36,7 +38,8 @@ bool TimestampGuard::check_part(const EncodedVideoPart& part) {
   if (!frames_) return true;
   const auto video = decode<BundleVideo>(part.body.bytes);
   // The frames before the last are decode-only, and repeat earlier ones.
-  return video.frames.empty() || check_limit(frames_, std::span(video.frames).last(1));
+  return video.frames.empty() || is_held_picture(video) ||
+         check_limit(frames_, std::span(video.frames).last(1));
 }
 
 bool TimestampGuard::check_part(const EncodedAudioPart& part) {

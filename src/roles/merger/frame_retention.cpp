@@ -39,7 +39,12 @@ std::vector<RetainedFrameRecord> FrameRetention::take_due_records(const MergeSta
 
   std::vector<RetainedFrameRecord> records = state.list_retained_frames();
   uint64_t size = 0;
-  for (const RetainedFrameRecord& record : records) size += entry_overhead + record.frame.unit.payload.size();
+  for (const RetainedFrameRecord& record : records) {
+    size += entry_overhead + record.frame.unit.payload.size();
+    for (const DecisionRecord& decision : record.decisions)
+      size += decision.track == video_track ? decision.payload.size() : 0;
+    for (const ReferenceResult& reference : record.reference_frames) size += reference.payload.size();
+  }
   // The repetition adds at most half as much to the log as it lets expire.
   if (2 * size > estimate_audio_size(state.get_config(), std::min<Duration>(age, 24h)) ||
       !can_all_mergers_replay(directory))

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bitset>
 
+#include "base/core/held_picture.h"
 #include "base/core/output_delay.h"
 #include "protocol/peer/live_salvage.h"
 
@@ -207,9 +208,12 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
   } else if (const auto* video = std::get_if<VideoRelease>(&release)) {
     if (!advance_cursor(video->bundle, subscription.next_video)) return;
     const Duration delay = log_.get_config().request.playout_delay;
+    const bool has_held_picture =
+        !video->held_picture.frames.empty() && link.get_peer_version() >= min_held_picture_protocol_version;
     link.send(VideoPartOf<const BundleVideo*>{
         subscription.stream, video->bundle, video->is_join_point, video->is_private,
-        clock_.compute_hold_time(video->timestamp, delay, runtime_.now(), max_output_delay_), &video->video});
+        clock_.compute_hold_time(video->timestamp, delay, runtime_.now(), max_output_delay_),
+        has_held_picture ? &video->held_picture : &video->video});
   } else {
     send_end(subscription, {.is_interrupted = std::get<EndRelease>(release).is_interrupted});
   }

@@ -165,6 +165,78 @@ TEST(MergeState, ReplayOfStoppedAudioDoesNotRetainTheLog) {
   EXPECT_GE(log.state.create_checkpoint().replay_from, gap_index);
 }
 
+class HeldPictureTest : public testing::Test {
+ protected:
+  using Payloads = std::vector<std::string>;
+
+  static ChannelConfig make_config() {
+    ChannelConfig config = Log::make_config();
+    config.request.format = MediaFormat::h264_aac;
+    config.tracks[video_track].stage.privacy = true;
+    return config;
+  }
+
+  /// Returns the held pictures that `duration` of audio without video releases.
+  std::vector<Payloads> pause_video(Duration duration, bool keeps_references = true) {
+    const size_t release_count = log.releases.size();
+    for (const Duration end_time = time + duration; time < end_time; time += 20ms) {
+      log.append(GapRecord{Source::video, SourceTime(time + 100ms), keeps_references});
+      log.add_unit(Source::audio, time, 20ms);
+      log.process_all();
+    }
+    return list_held_pictures(std::span(log.releases).subspan(release_count));
+  }
+
+  static std::vector<Payloads> list_held_pictures(std::span<const Release> releases) {
+    std::vector<Payloads> pictures;
+    for (const Release& release : releases) {
+      const auto* video = std::get_if<VideoRelease>(&release);
+      if (video != nullptr && !video->held_picture.frames.empty())
+        pictures.push_back(get_payloads(video->held_picture.frames));
+    }
+    return pictures;
+  }
+
+  void SetUp() override { add_media(log, 3); }
+
+  Log log{make_config()};
+  Duration time = 120ms;
+};
+
+TEST_F(HeldPictureTest, IsRepeatedAlsoAfterItsFirstRecordsHaveExpired) {
+  log.process(video_track);
+  const Epoch epoch{Term{1}, 99};
+  log.append(GrantRecord{video_track,
+                         epoch,
+                         NodeId{2},
+                         Position{1},
+                         {{unit_flags::keyframe, 0, Bytes::copy_from("reference0")}}});
+  const Payloads expected{"reference0", "video1", "video2"};
+  EXPECT_THAT(pause_video(20s), ElementsAre(expected, expected));
+
+  const LogIndex retained_index = log.state.get_next_index();
+  for (RetainedFrameRecord& record : log.state.list_retained_frames()) log.append(std::move(record));
+  pause_video(1s);
+  const CheckpointRecord checkpoint = log.state.create_checkpoint();
+  ASSERT_GT(checkpoint.replay_from + 20, retained_index);
+  MergeState restored(log.config, log.state.get_next_index(), checkpoint);
+  log.append(checkpoint);
+  EXPECT_THAT(pause_video(12s), ElementsAre(expected, expected));
+  std::vector<Release> releases;
+  for (const Record& record : std::span(log.records).subspan(to_integer(checkpoint.replay_from) - 1))
+    restored.apply_record(record, releases);
+  EXPECT_THAT(list_held_pictures(releases), ElementsAre(expected, expected));
+}
+
+TEST_F(HeldPictureTest, IsNeverPrivate) {
+  log.process(video_track);
+  log.process(video_track);
+  log.fall_back(video_track);
+  EXPECT_THAT(pause_video(20s), IsEmpty());
+}
+
+TEST_F(HeldPictureTest, NeedsAllMergersToKeepReferences) { EXPECT_THAT(pause_video(20s, false), IsEmpty()); }
+
 TEST(MergeState, ReplayOfRealVideoCoversTheHoldTimeOfALostFace) {
   ChannelConfig config = Log::make_config();
   config.request = {.format = MediaFormat::h264_aac, .rates = {.video = {40ms}}};

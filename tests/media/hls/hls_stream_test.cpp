@@ -166,6 +166,31 @@ TEST_F(HlsStreamTest, EdgesAgreeWhileVideoIsAbsentAndAfterItReturns) {
   }
 }
 
+TEST_F(HlsStreamTest, EdgesAgreeOnAHeldPictureThatHasLeftTheRetention) {
+  const HlsStream& warm = start_warm_edge(2);
+  BundleVideo picture;
+  for (const Bundle& bundle : std::span(bundles).subspan(join_index))
+    picture.frames.emplace_back(bundle.video.frames[0]).unit.flags |= unit_flags::decode_only;
+  const std::string header = list_files(warm, "video").front();
+  for (size_t index = 0; index < 12; ++index) {
+    append_bundles(6s, 0, 23ms);
+    Bundle& bundle = bundles.emplace_back(bundles.back());
+    ++bundle.index;
+    bundle.audio.packets[0].unit.timestamp = SourceTime(std::exchange(next_time, next_time + 23ms));
+    bundle.video = picture;
+    join_index = bundle.index;
+    first_retained_index = bundles.size() - std::min<size_t>(bundles.size(), 2000);
+    for (const std::string name : {"video", "video-1"}) {
+      if (index >= 3) expect_same_files_on_cold_edge(warm, name);
+    }
+    streams.erase(std::next(streams.begin()), streams.end());
+  }
+  // Black frames have another initialization section.
+  EXPECT_EQ(list_files(warm, "video").front(), header);
+  append_bundles(12s, 2);
+  expect_same_files_on_cold_edge(warm, "video");
+}
+
 TEST_F(HlsStreamTest, ColdEdgeHasTheListedSegmentsAfterTheFrameRateFalls) {
   const HlsStream& warm = start_warm_edge(1);
   append_bundles(40s, 1, 8ms);
