@@ -1,19 +1,25 @@
 #!/usr/bin/env bash
-# Usage: run_scenario.sh PROGRAM SCENARIO MIN_CORE_COUNT
+# Usage: run_scenario.sh PROGRAM SCENARIO MIN_CORE_COUNT [EXPECTED_FAILURES]
 # Checks the promises of one scenario, and its limits other than those on speed, which depend on the machine.
-# Exit status 77 tells CTest that the machine is too small for it.
+# Exit status 77 tells CTest that the machine is too small for it, or that it has failed only with the violations and
+# limits that the regular expression EXPECTED_FAILURES matches.
 set -euo pipefail
-program=$1 scenario=$2 min_core_count=$3
+program=$1 scenario=$2 min_core_count=$3 expected_failures=${4:-}
 
 if (($(nproc) < min_core_count)); then
   echo "skipped: $scenario needs $min_core_count cores; this machine has $(nproc)"
   exit 77
 fi
 report=$(basename "$scenario" .toml).json
-"$program" bench "$scenario" --ignore-expect --report "$report"
-missed_keys=$(jq --raw-output \
-  '.expectations[] | select(.is_met | not) | .key | select(test("(delay|gap|recovery).*_ms|per_core") | not)' "$report")
-if [[ -n $missed_keys ]]; then
-  echo "missed limits: $missed_keys"
+rm -f "$report"
+status=0
+"$program" bench "$scenario" --ignore-expect --report "$report" || status=$?
+failures=$(jq --raw-output '.failures[], (.violations | to_entries[] | select(.value > 0) | .key),
+  (.expectations[] | select(.is_met | not) | .key | select(test("(delay|gap|recovery).*_ms|per_core") | not))' "$report")
+[[ -n $failures ]] || exit "$status"
+echo "failures: $failures"
+if [[ -z $expected_failures ]] || ((status > 1)) || grep --quiet --invert-match --line-regexp --extended-regexp \
+  "$expected_failures" <<<"$failures"; then
   exit 1
 fi
+exit 77

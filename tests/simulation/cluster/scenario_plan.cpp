@@ -49,6 +49,10 @@ RunPlan read_scenario_plan(const std::string& path, uint64_t seed, uint32_t scal
     workload.may_be_ended =
         std::ranges::count(scenario.expectations, "min_ended_channel_count", &bench::Expectation::key) > 0;
   }
+  for (const bench::Expectation& expectation : scenario.expectations) {
+    if (expectation.key == "min_refused_channel_count")
+      plan.min_refused_channel_count = static_cast<int64_t>(expectation.limit) / scale;
+  }
   return plan;
 }
 

@@ -12,6 +12,12 @@ add_test(NAME simulation.shortage_fault_seeds COMMAND simulate --profile shortag
 add_test(NAME simulation.sentence_seeds COMMAND simulate --profile sentences --seed-count 16)
 add_test(NAME simulation.playout_delay_seeds COMMAND simulate --profile playout_delays --seed-count 12)
 add_test(NAME simulation.plain_viewer_seeds COMMAND simulate --profile plain_viewers --seed-count 24)
+# Unlike the real runs of these scenarios, they do not depend on what the machine does with a CPU quota.
+foreach(name starved_ingests starved_mergers)
+  add_test(NAME simulation.${name} COMMAND simulate --scenario ${PROJECT_SOURCE_DIR}/scenarios/${name}.toml --scale 1
+                                           --seed-count 8 --jobs 8)
+  set_tests_properties(simulation.${name} PROPERTIES LABELS fault_scenario PROCESSORS 8 TIMEOUT 900)
+endforeach()
 # COST starts them first: under the sanitizers they are the longest tests.
 set_tests_properties(simulation.seeds simulation.extended_seeds simulation.churn_seeds
                      simulation.double_failure_seeds simulation.shortage_fault_seeds simulation.sentence_seeds

@@ -48,6 +48,10 @@ int64_t estimate_start_count(Role role, const NodeLoad& load, int64_t channel_co
                     : max_initial_start_count;
 }
 
+/// Returns by which share of its channels a node may grow in one step. The queueing delay stays low until the
+/// loop is saturated, and a CPU quota hides half of the load: the loop is also stopped while it is idle.
+double compute_growth_factor(float utilization) { return std::clamp(2 - 4.0 * utilization, 0.25, 1.0); }
+
 }  // namespace
 
 void ResourceLoad::add_level(LoadLevel level, int64_t interval_count) {
@@ -70,6 +74,9 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
   // An overloaded node reports less often. One pause must still not count as a lasting overload.
   const auto interval_count = std::clamp<int64_t>(interval / load_report_interval, 1, 3);
   cpu_.add_level(classify_cpu(role, load, max_delay), interval_count);
+  const bool exceeds_cpu_share =
+      load.is_starved && !is_processor(role) && channel_count >= min_initial_start_count;
+  cpu_share_.add_level(exceeds_cpu_share ? overloaded : low, interval_count);
   disk_.add_level(classify_disk(load.disk, sync_delay, channel_count), interval_count);
   const int64_t loaded_count = is_disk_loaded(load.disk.throughput) ? interval_count : -interval_count;
   disk_loaded_time_ =
@@ -81,7 +88,8 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
     is_severely_overloaded_ |= resource->get_level() == severe && resource->get_confirmed_level() >= high;
 
   // Starts that have waited bring seconds of backlog, and several at once would get live channels suspended.
-  max_window_ = get_level() >= overloaded ? 0 : cpu_.is_often_overloaded() ? 1 : INT64_MAX;
+  const bool is_often_overloaded = cpu_.is_often_overloaded() || cpu_share_.is_often_overloaded();
+  max_window_ = get_level() >= overloaded || exceeds_cpu_share ? 0 : is_often_overloaded ? 1 : INT64_MAX;
   // The pressure of a processor comes in bursts, and its reservations already limit its channels.
   if (is_processor(role)) max_window_ = INT64_MAX;
   initial_start_count_ =
@@ -89,6 +97,7 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
   // The headroom falls at once and rises gradually. Otherwise one low sample would admit another channel.
   const double headroom = std::max(1 - to_seconds(load.queueing_delay) / to_seconds(max_delay), 0.0);
   headroom_ = std::min(headroom, std::midpoint(headroom_, headroom));
+  if (!is_processor(role)) growth_factor_ = compute_growth_factor(load.pressure);
   start_counts_ = {0, start_counts_[0], start_counts_[1]};
 }
 
@@ -96,7 +105,8 @@ int64_t LoadSignal::count_allowed_starts(int64_t channel_count, int64_t disk_win
   if (is_overloaded()) return 0;
   const int64_t unmeasured_count = std::accumulate(start_counts_.begin(), start_counts_.end(), int64_t{0});
   const int64_t measured_count = std::max<int64_t>(channel_count - unmeasured_count, 0);
-  const auto window = static_cast<double>(std::max(initial_start_count_ - measured_count, measured_count));
+  const double window = std::max(static_cast<double>(initial_start_count_ - measured_count),
+                                 growth_factor_ * static_cast<double>(measured_count));
   const auto scaled_window = static_cast<int64_t>(std::ceil(window * headroom_ * headroom_));
   return std::max<int64_t>(std::min({scaled_window, max_window_, disk_window}) - unmeasured_count, 0);
 }

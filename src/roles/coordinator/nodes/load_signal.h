@@ -63,7 +63,9 @@ class LoadSignal {
   void count_start() { ++start_counts_.front(); }
   /// A start has waited for the node for `duration`. Its backlog grows, so it must not wait indefinitely.
   void record_start_delay(Duration duration) {
-    if (duration >= overload_window) cpu_.confirm_overload();
+    if (duration < overload_window) return;
+    cpu_.confirm_overload();
+    cpu_share_.confirm_overload();
   }
 
   const ResourceLoad& get_cpu() const { return cpu_; }
@@ -71,6 +73,8 @@ class LoadSignal {
   LoadLevel get_level() const { return std::max(cpu_.get_level(), disk_.get_level()); }
   bool is_overloaded() const { return cpu_.is_overloaded() || disk_.is_overloaded(); }
   bool was_recently_high() const { return cpu_.was_recently_high() || disk_.was_recently_high(); }
+  /// A starved loop is busy for two thirds of its time. The rest is for repairs, successors and bursts.
+  bool is_cpu_share_exhausted() const { return cpu_share_.is_overloaded(); }
   /// The node's channels would be late before its overload has lasted for 3 s.
   bool is_severely_overloaded() const { return is_severely_overloaded_; }
   /// The latest estimate. It outlasts a few reports without one, which would admit all waiting starts.
@@ -78,13 +82,15 @@ class LoadSignal {
   /// is_disk_loaded has held for overload_window longer than it has not.
   bool is_disk_bandwidth_confirmed() const { return disk_loaded_time_ >= overload_window; }
   /// Returns how many channels the node can get before it has measured those that it has. It may double its
-  /// `channel_count` while nothing waits, and fewer the longer its events wait. At most `disk_window` are
+  /// `channel_count` while nothing waits, and fewer the busier its event loop is. At most `disk_window` are
   /// unmeasured.
   int64_t count_allowed_starts(int64_t channel_count, int64_t disk_window = INT64_MAX) const;
 
  private:
   ResourceLoad cpu_;
   ResourceLoad disk_;
+  /// Unlike `cpu_`, it moves no work.
+  ResourceLoad cpu_share_;
   bool is_severely_overloaded_ = false;
   DiskThroughput disk_throughput_;
   Duration disk_loaded_time_{};
@@ -93,6 +99,7 @@ class LoadSignal {
   int64_t initial_start_count_ = max_initial_start_count;
   /// The unused share of the tolerated queueing delay.
   double headroom_ = 1;
+  double growth_factor_ = 1;
   /// Per report, the latest first. A channel's load shows in the third report after its admission.
   std::array<int64_t, 3> start_counts_{};
 };
