@@ -5,4 +5,4 @@
 - **Cause:** The salvage's indexes encode its unit count, and a new leader had truncated the uncommitted end. A shorter log served nothing.
 - **Fix:** A shorter log serves every bundle that does not depend on the missing units.
 - **Cost:** The last frames of the shorter log, and their audio, are still skipped, the more the further the audio lags: their bundles would have a second content.
-- **Test:** `Salvage.FewerUnitsYieldTheSameBundlesUpToTheLastFrames` covers the new function. `KnownLossTest.ViewerThatResumesInsideItsLiveSalvageGetsTheLastFrames` is the expected failure of what remains.
+- **Test:** `Salvage.FewerUnitsYieldTheSameBundlesUpToTheLastFrames` covers the new function. [A second fix](bug-resumed-salvage-lacks-last-frames.md) covers those last frames.

@@ -85,8 +85,11 @@ class Viewer::Impl {
   void handle_message(const RenditionChange& change) { connection_rendition_ = change.rendition; }
 
   void handle_message(const BundlesSkipped& skipped) {
+    // A live salvage can continue in another one.
     const bool starts_salvage =
-        skipped.first_bundle <= first_salvage_bundle && skipped.end_bundle > first_salvage_bundle;
+        skipped.end_bundle > first_salvage_bundle &&
+        (skipped.first_bundle <= first_salvage_bundle ||
+         (options_.accepts_salvage && skipped.first_bundle >= first_live_salvage_bundle));
     const bool is_requested = starts_salvage
                                   ? options_.accepts_salvage || skipped.first_bundle == first_salvage_bundle
                                   : options_.is_adaptive;

@@ -256,7 +256,7 @@ export class StreamClient {
   #handleSkip(connection, { firstBundle, endBundle: nextBundle }) {
     // A salvage from an earlier bundle would repeat units that another connection has delivered.
     const startsSalvage = firstBundle < FIRST_SALVAGE_BUNDLE && nextBundle >= FIRST_SALVAGE_BUNDLE;
-    if (startsSalvage && firstBundle !== this.#cursor?.nextBundle) return this.#handleFailure(connection, 0);
+    if (nextBundle >= FIRST_SALVAGE_BUNDLE && firstBundle !== this.#cursor?.nextBundle) return this.#handleFailure(connection, 0);
     if (this.#cursor && nextBundle > this.#cursor.nextBundle) this.#continueAt(connection, { ...this.#cursor, nextBundle }, !startsSalvage);
   }
 

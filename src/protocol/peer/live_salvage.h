@@ -22,6 +22,10 @@ struct LiveSalvageId {
     const uint64_t number = (index - first_live_salvage_bundle) / max_bundle_count;
     return {number / max_bundle_count, number % max_bundle_count};
   }
+  /// Returns the bundle of the output that has the same frame as the salvage's bundle `index`.
+  static BundleIndex find_output_bundle(BundleIndex index) {
+    return decode_index(index).origin + index % max_bundle_count;
+  }
   BundleIndex get_first_bundle() const {
     return first_live_salvage_bundle +
            (origin % origin_modulus * max_bundle_count + unit_count) * max_bundle_count;

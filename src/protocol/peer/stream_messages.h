@@ -240,6 +240,9 @@ struct OutputEnded {
   bool is_truncated = false;
   /// Answers a subscription to a LiveSalvageId without units. Zero if this log has none after the origin.
   BundleIndex live_salvage_start = 0;
+  /// Set if this log has fewer units than the LiveSalvageId names. A cursor up to this index continues
+  /// without a repeat in the salvage whose origin is LiveSalvageId::find_output_bundle of that cursor.
+  BundleIndex last_resumable_bundle = 0;
 };
 
 }  // namespace tracksplit

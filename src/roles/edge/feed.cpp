@@ -169,6 +169,7 @@ void Feed::handle_message(const OutputEnded& ended) {
   has_salvage_ = ended.has_salvage;
   is_truncated_ = ended.is_truncated;
   live_salvage_start_ = ended.live_salvage_start;
+  last_resumable_bundle_ = ended.last_resumable_bundle;
   notify_all_readers();
 }
 

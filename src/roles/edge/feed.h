@@ -38,6 +38,10 @@ struct FeedStatus {
   bool may_be_behind = false;
   /// That suspicion has lasted too long for the viewers that cannot hedge.
   bool is_probably_cut_off = false;
+  /// These two are the same for the successor, once no running merger has more bundles for this feed. Viewers
+  /// stay here while they cannot be accepted there, because a more current copy may return meanwhile.
+  bool may_successor_be_cut_off = false;
+  bool is_successor_probably_cut_off = false;
   /// The feed is incomplete, and no copy of its log remains.
   bool is_lost = false;
 
@@ -107,6 +111,7 @@ class Feed {
   bool is_truncated() const { return is_truncated_; }
   /// See OutputEnded.
   BundleIndex get_live_salvage_start() const { return live_salvage_start_; }
+  BundleIndex get_last_resumable_bundle() const { return last_resumable_bundle_; }
   /// See ChannelSuspension.
   const std::string& get_suspension_reason() const { return suspension_reason_; }
   /// The same, as of the output's delay ago.
@@ -161,6 +166,7 @@ class Feed {
   bool has_salvage_ = false;
   bool is_truncated_ = false;
   BundleIndex live_salvage_start_ = 0;
+  BundleIndex last_resumable_bundle_ = 0;
   std::string suspension_reason_;
   /// By output, if it is delayed.
   std::map<size_t, std::string> delayed_suspension_reasons_;

@@ -26,6 +26,14 @@ constexpr Duration cursor_request_timeout = 3 * default_timing.get_reply_timeout
 constexpr Duration unused_live_feed_timeout = 5s;
 constexpr Duration unused_replay_feed_timeout = 500ms;
 
+/// Whether a viewer that moves to `successor` gets a bundle, a further incarnation or an error at once.
+bool has_due_output(const Feed& successor) {
+  const FeedStatus& status = successor.get_status();
+  const bool is_empty = successor.get_cache() == nullptr || successor.get_cache()->get_video_end() == 0;
+  return successor.has_released_bundle() || status.is_cut_off ||
+         (is_empty && (successor.is_ended() || status.is_abandoned || status.is_lost));
+}
+
 }  // namespace
 
 FeedPool::FeedPool(Runtime& runtime, const Directory& directory, LinkPool& links, EdgeTopology& topology,
@@ -380,7 +388,14 @@ FeedStatus FeedPool::compute_status(Route& route) {
     const Link* link = links_.find(route.link);
     status.has_only_salvage =
         feed.is_incomplete() && link != nullptr && link->is_responsive() && is_exhausted(route);
-    status.is_abandoned = feed.is_incomplete() && has_due_output(*next) && is_exhausted(route);
+    const Feed* successor = feed.is_incomplete() ? &get_live_feed(*next, false) : nullptr;
+    if (successor != nullptr && is_exhausted(route)) {
+      const FeedStatus& next_status = successor->get_status();
+      const bool is_awaited = next_status.successor == ChannelId::none && !next_status.is_cut_off;
+      status.is_abandoned = has_due_output(*successor);
+      status.may_successor_be_cut_off = is_awaited && next_status.may_be_cut_off;
+      status.is_successor_probably_cut_off = is_awaited && next_status.is_probably_cut_off;
+    }
   }
   if (channel != nullptr && channel->state == ChannelState::ended && feed.is_incomplete())
     status.is_lost = list_remaining_holders(*channel, directory_.get_nodes()).empty();
@@ -423,14 +438,6 @@ bool FeedPool::is_exhausted(const Route& route) const {
   const ChannelOutage outage = leaders_.describe_outage(channel->id, feed.get_idle_time());
   return outage.reachable_count == 0 &&
          (!outage.has_unconfirmed_failure || wait_time >= timing.silence_timeout);
-}
-
-bool FeedPool::has_due_output(const ChannelEntry& successor) {
-  const Feed& feed = get_live_feed(successor, false);
-  const FeedStatus& status = feed.get_status();
-  const bool is_empty = feed.get_cache() == nullptr || feed.get_cache()->get_video_end() == 0;
-  return feed.has_released_bundle() || status.may_be_cut_off || status.is_cut_off ||
-         (is_empty && (feed.is_ended() || status.is_abandoned || status.is_lost));
 }
 
 void FeedPool::evaluate_outage(const Feed& feed, FeedStatus& status) const {

@@ -112,8 +112,6 @@ class FeedPool {
   FeedStatus compute_status(Route& route);
   /// Whether the feed of a replaced incarnation has all that a running merger can serve.
   bool is_exhausted(const Route& route) const;
-  /// Whether a viewer that moves to `successor` gets a bundle or an error without waiting for a delay.
-  bool has_due_output(const ChannelEntry& successor);
   void evaluate_outage(const Feed& feed, FeedStatus& status) const;
 
   Runtime& runtime_;

@@ -230,10 +230,13 @@ bool ViewerSession::read_feed() {
     redirect_viewer("this edge cannot reach the channel's mergers");
     return false;
   }
+  const bool has_all_bundles =
+      feed_->get_cache() == nullptr || next_bundle_ >= feed_->get_cache()->get_received_end(output_index_);
   const bool is_beyond_copy =
-      status.may_be_behind && next_bundle_ && *next_bundle_ < first_salvage_bundle &&
-      (feed_->get_cache() == nullptr || *next_bundle_ >= feed_->get_cache()->get_received_end(output_index_));
-  const bool may_be_cut_off = (status.may_be_cut_off || is_beyond_copy) && can_switch_ && !has_successor;
+      status.may_be_behind && next_bundle_ && *next_bundle_ < first_salvage_bundle && has_all_bundles;
+  const bool may_be_cut_off =
+      can_switch_ && (has_successor ? status.may_successor_be_cut_off && has_all_bundles
+                                    : status.may_be_cut_off || is_beyond_copy);
   may_be_cut_off ? switch_advisor_.repeat_advice(request_.channel) : switch_advisor_.reset_backoff();
   // WatchAccepted would make a hedging viewer close its previous connection, although this edge has no
   // output either.
@@ -243,7 +246,8 @@ bool ViewerSession::read_feed() {
     if (state_ == State::closing) return false;
     if (!next_bundle_ && move_to_predecessor()) return true;
     if (!is_accepted_ && !accept_request()) {
-      return state_ == State::watching && status.is_abandoned && move_to_successor();
+      const bool has_no_position = !next_bundle_ && status.may_successor_be_cut_off;
+      return state_ == State::watching && (status.is_abandoned || has_no_position) && move_to_successor();
     }
     if (writer_.is_suspended()) writer_.announce_suspension(*feed_, output_index_);
     TRACKSPLIT_CHECK(is_admitted_ && is_accepted_ && write_group_ == nullptr);
@@ -255,7 +259,7 @@ bool ViewerSession::read_feed() {
     if (feed_->get_range() && *next_bundle_ >= feed_->get_range()->end) return true;
     if (*next_bundle_ < cache->get_received_end(output_index_)) return false;
     writer_.announce_suspension(*feed_, output_index_);
-    if ((status.has_only_salvage || feed_->has_salvage()) && move_to_salvage()) return true;
+    if (has_further_salvage() && move_to_salvage()) return true;
     if (state_ == State::closing) return false;
     if (*next_bundle_ == first_salvage_bundle && feed_->get_live_salvage_start() != 0) {
       // The log may continue, so its salvage has indexes of its own.
@@ -282,7 +286,9 @@ bool ViewerSession::read_feed() {
            .message = fmt::format("every copy of incarnation={} is lost", to_integer(channel_))});
     return false;
   }
-  return status.is_abandoned && move_to_successor();
+  // The successor's feed redirects a viewer that cannot hedge.
+  const bool needs_redirect = status.is_successor_probably_cut_off && !can_switch_ && !is_internal_;
+  return ((status.is_abandoned && !may_be_cut_off) || needs_redirect) && move_to_successor();
 }
 
 bool ViewerSession::may_continue() const {
@@ -354,16 +360,25 @@ bool ViewerSession::move_to_successor() {
   return true;
 }
 
+bool ViewerSession::has_further_salvage() const {
+  if (*next_bundle_ < first_salvage_bundle)
+    return feed_->get_status().has_only_salvage || feed_->has_salvage();
+  // Only one id is reserved for the other viewers, and the packager names its files by one salvage.
+  return request_.accepts_salvage && !is_internal_ && *next_bundle_ <= feed_->get_last_resumable_bundle();
+}
+
 bool ViewerSession::move_to_salvage() {
   const BundleIndex origin = *next_bundle_;
   const ChannelEntry* channel = context_.directory.find_channel(channel_);
-  if (request_.pin_incarnation || channel == nullptr || origin >= first_salvage_bundle ||
-      (salvage_ != nullptr && context_.runtime.now() < salvage_->retry_time))
+  if (request_.pin_incarnation || channel == nullptr ||
+      (salvage_ != nullptr && salvage_->origin == origin && context_.runtime.now() < salvage_->retry_time))
     return false;
   const ChannelId incarnation = request_.accepts_salvage ? channel_ : channel->salvage_incarnation;
   // The packager's probe must find an incarnation that has a log.
   if (incarnation == ChannelId::none || (incarnation != channel_ && writer_.is_internal())) return false;
-  Feed* feed = find_salvage_feed(*channel, LiveSalvageId{origin}.get_first_bundle());
+  const BundleIndex output_bundle =
+      origin < first_salvage_bundle ? origin : LiveSalvageId::find_output_bundle(origin);
+  Feed* feed = find_salvage_feed(*channel, LiveSalvageId{output_bundle}.get_first_bundle());
   if (feed == nullptr) return false;
   salvage_ = std::make_unique<SalvageRequest>(SalvageRequest{
       incarnation, origin, find_bundle_timestamp(*feed_->get_cache(), output_index_, origin - 1)});
@@ -395,12 +410,13 @@ bool ViewerSession::await_salvage() {
   salvage_->is_pending = false;
   salvage_->retry_time = context_.runtime.now() + context_.options.links.silence_timeout;
   // The uncommitted end of a former leader's log can differ from the log that the viewer has read.
-  if (timestamp > salvage_->previous_timestamp) {
+  if (timestamp > salvage_->previous_timestamp && start > salvage_->origin) {
     salvage_->incarnation == channel_
         ? writer_.send_message(BundlesSkipped{salvage_->origin, start})
         : writer_.start_stream(*feed_, {salvage_->incarnation, start}, request_.language);
     next_bundle_ = start;
   } else if (channel != nullptr) {
+    if (salvage_->origin >= first_salvage_bundle) salvage_->retry_time = Instant::max();
     attach_to_feed(context_.feeds.get_live_feed(*channel, true));
   } else if (!move_to_successor()) {
     redirect_viewer("the incarnation has left the directory");

@@ -32,7 +32,7 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
  private:
   enum class State : uint8_t { awaiting_request, awaiting_channel, watching, closing };
 
-  /// The viewer's position in the output when it requested a live salvage.
+  /// The viewer's position when it requested a live salvage.
   struct SalvageRequest {
     /// Under which the viewer gets the salvage. Without WatchRequest::accepts_salvage, only a change of the
     /// incarnation may interrupt its indexes.
@@ -60,6 +60,9 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   bool update_feed();
   bool handle_feed_error();
   bool move_to_successor();
+  /// At the end of its feed: the output, or a live salvage of a log that has become shorter, continues in
+  /// one.
+  bool has_further_salvage() const;
   /// Requests the units after the viewer's last bundle, which the incarnation cannot output any more.
   bool move_to_salvage();
   /// Closes the session if it returns null, so that the viewer resumes instead of missing the salvage.

@@ -110,6 +110,8 @@ void ChannelLeader::publish_committed() {
   attribution_.observe_pauses(runtime_.get_paused_time(), runtime_.now());
   attribution_.observe_commit(commit_index, runtime_.now());
   input_.acknowledge_units(commit_index);
+  // A viewer may resume in the salvage that it got while an ended log had no quorum.
+  if (is_interrupted_ || state_.get_input().is_ended) outputs_.allow_live_salvage({is_interrupted_});
   outputs_.publish(commit_index);
   outputs_.announce_suspension(state_.get_input().suspension_reason);
 }

@@ -43,7 +43,6 @@ class ChannelLeader {
   void follow_entry(const ChannelEntry& entry) {
     is_interrupted_ = entry.is_interrupted;
     input_.follow_entry(entry);
-    if (entry.is_interrupted) outputs_.allow_live_salvage();
     leases_.follow_entry(entry);
     if (entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id)
       leases_.mark_continuation();

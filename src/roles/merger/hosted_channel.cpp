@@ -175,7 +175,9 @@ void HostedChannel::publish_last_copy() {
   // The disk may have been rolled back since the coordinator chose this copy. Ending the output now would
   // lose the units that the recovery is about to fetch.
   if (entry->has_lost_majority && replica_.may_recover_entries()) return last_copy_.reset();
-  if (entry->has_lost_majority && last_copy_ != nullptr && last_copy_->is_outdated()) last_copy_.reset();
+  if (last_copy_ != nullptr &&
+      (last_copy_->is_repaired() || (entry->has_lost_majority && last_copy_->is_outdated())))
+    last_copy_.reset();
   // A recovery fetches entries without a commit index.
   driver_.get_log().advance_commit_index(driver_.get_log().get_recorded_commit_index());
   if (last_copy_ == nullptr) {

@@ -45,14 +45,16 @@ void LastCopyReader::read_next_chunk() {
                 if (const auto* end = std::get_if<EndRecord>(&entry.record))
                   has_stream_end_ = !end->is_interrupted;
               }
-              // A failed read is repeated at the next tick.
-              if (suffix.entries.count != 0) request_flush_();
+              // A read waits for a repair that is possible. Any other failed read is repeated at the next
+              // tick.
+              has_damage_ = suffix.entries.count == 0 && log_.is_damaged(next_index_);
+              if (suffix.entries.count != 0 || has_damage_) request_flush_();
             }));
 }
 
 bool LastCopyReader::publish(const ChannelEntry& entry) {
   if (!salvage_) {
-    if (is_reading_ || next_index_ <= log_.get_last_index()) {
+    if (is_reading_ || (next_index_ <= log_.get_last_index() && !has_damage_)) {
       // Live viewers wait for the committed bundles, so those are read first.
       outputs_.publish_read_only(nullptr, std::nullopt,
                                  entry.is_interrupted ? std::optional(EndRelease{true}) : std::nullopt);
@@ -67,8 +69,10 @@ bool LastCopyReader::publish(const ChannelEntry& entry) {
     const EntryId last = log_.get_last_entry();
     const BundleIndex start =
         ProvisionalSalvageId{to_integer(last.term), to_integer(last.index)}.get_first_bundle();
-    salvage_ = {build_salvage(log_.get_config(), units), build_salvage(log_.get_config(), units, start),
-                start};
+    // An intact copy pairs the last units before the damage differently.
+    const auto build_releases = has_damage_ ? build_salvage_prefix : build_salvage;
+    salvage_ = {build_releases(log_.get_config(), units, first_salvage_bundle),
+                build_releases(log_.get_config(), units, start), start};
   }
   salvage_->is_provisional = entry.state == ChannelState::live && is_last_copy_provisional(entry);
   const EndRelease end{entry.is_interrupted && !has_stream_end_};
@@ -76,9 +80,9 @@ bool LastCopyReader::publish(const ChannelEntry& entry) {
       entry.has_lost_majority && std::ranges::any_of(all_sources, [&](Source source) {
         return last_timestamps_[source] < entry.acknowledged_end.last_timestamps[source];
       });
-  outputs_.set_truncated(
-      (lacks_acknowledged_units || is_partial_copy(entry, last_entry_.term, last_entry_.index)) &&
-      !has_stream_end_);
+  outputs_.set_truncated((has_damage_ || lacks_acknowledged_units ||
+                          is_partial_copy(entry, last_entry_.term, last_entry_.index)) &&
+                         !has_stream_end_);
   std::optional<EndRelease> live_salvage_end;
   if (entry.has_lost_majority || (has_stream_end_ && !entry.is_interrupted)) {
     live_salvage_end = end;

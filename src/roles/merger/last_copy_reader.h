@@ -26,6 +26,8 @@ class LastCopyReader {
   }
   /// The log has changed since this reader was created, so its salvage may lack units.
   bool is_outdated() const { return log_.get_last_entry() != last_entry_; }
+  /// The salvage ends at an entry that was unreadable, and has been repaired since.
+  bool is_repaired() const { return has_damage_ && !log_.is_damaged(next_index_); }
 
  private:
   void read_next_chunk();
@@ -36,6 +38,8 @@ class LastCopyReader {
   EntryId last_entry_;
   LogIndex next_index_;
   bool is_reading_ = false;
+  /// No merger can read the entry at `next_index_`, so the salvage ends before it.
+  bool has_damage_ = false;
   bool has_stream_end_ = false;
   EntryId end_entry_;
   FrameLoader frames_;

@@ -59,6 +59,7 @@ bool LiveSalvageReader::read_units() {
     }
     frames_ = {};
     remaining_ = find_remaining_units(progress_, std::exchange(units_, {}), gap_until_, origin_);
+    log_state_ = get_log_state();
   }
   return remaining_.has_value();
 }
@@ -95,6 +96,24 @@ const std::vector<Release>& LiveSalvageReader::get_salvage(uint64_t unit_count) 
   const BundleIndex start = LiveSalvageId{origin_, unit_count}.get_first_bundle();
   return salvage_ = available_count == unit_count ? build_salvage(log_.get_config(), units, start)
                                                   : build_salvage_prefix(log_.get_config(), units, start);
+}
+
+BundleIndex LiveSalvageReader::find_last_resumable_bundle(uint64_t unit_count) {
+  if (unit_count <= remaining_->units.size() || remaining_->units.empty()) return 0;
+  const BundleIndex start = LiveSalvageId{origin_, unit_count}.get_first_bundle();
+  BundleIndex end = start;
+  auto unsent_frame_count = std::ranges::count_if(remaining_->units, [](const Unit& unit) {
+    return unit.source == Source::video && !unit.has_flag(unit_flags::decode_only);
+  });
+  for (const Release& release : get_salvage(unit_count)) {
+    const auto* video = std::get_if<VideoRelease>(&release);
+    if (video == nullptr) continue;
+    end = video->bundle + 1;
+    if (!video->video.frames.empty()) --unsent_frame_count;
+  }
+  // The first unsent frame takes all the unsent audio, and a later bundle had at most one frame. Without a
+  // frame, only the missing ones tell how many packets the later bundles had.
+  return end + std::max<ptrdiff_t>(unsent_frame_count - 1, 0);
 }
 
 }  // namespace tracksplit

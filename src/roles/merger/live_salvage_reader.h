@@ -14,14 +14,23 @@ class LiveSalvageReader {
   /// `origin` is that of a LiveSalvageId. `on_readable` runs when a read has finished.
   LiveSalvageReader(const StoredLog& log, BundleIndex origin, std::function<void()> on_readable);
 
+  /// The log has changed since it was read.
+  bool is_outdated() const { return remaining_ && log_state_ != get_log_state(); }
   /// Returns false while it is still reading. The other methods require true.
   bool read_units();
   /// Returns the first bundle of the longest salvage, or zero if the log has no unit from the origin on.
   BundleIndex find_start() const;
   /// If the log has fewer units, the result has the bundles that do not depend on the others.
   const std::vector<Release>& get_salvage(uint64_t unit_count);
+  /// See OutputEnded::last_resumable_bundle.
+  BundleIndex find_last_resumable_bundle(uint64_t unit_count);
 
  private:
+  using LogState = std::tuple<EntryId, LogIndex, LogIndex>;
+
+  LogState get_log_state() const {
+    return {log_.get_last_entry(), log_.get_commit_index(), log_.get_base_index()};
+  }
   void add_entries(const EncodedEntries& entries);
 
   const StoredLog& log_;
@@ -34,6 +43,8 @@ class LiveSalvageReader {
   LogIndex next_index_{1};
   bool is_reading_ = false;
   std::optional<RemainingUnits> remaining_;
+  /// When `remaining_` was set.
+  LogState log_state_ = get_log_state();
   /// The latest result of get_salvage.
   uint64_t salvage_unit_count_ = 0;
   std::vector<Release> salvage_;

@@ -243,6 +243,7 @@ void OutputStreams::send_salvage(Subscription& subscription, const Salvage& salv
 
 void OutputStreams::send_live_salvage(Subscription& subscription, OutputEnded end) {
   const auto [origin, unit_count] = LiveSalvageId::decode_index(subscription.next_video);
+  std::erase_if(live_salvages_, [](const auto& item) { return item.second.is_outdated(); });
   if (live_salvages_.size() == max_live_salvage_count && !live_salvages_.contains(origin)) {
     const auto finished =
         std::ranges::find_if(live_salvages_, [](auto& item) { return item.second.read_units(); });
@@ -256,6 +257,7 @@ void OutputStreams::send_live_salvage(Subscription& subscription, OutputEnded en
     end.live_salvage_start = reader.find_start();
   } else {
     for (const Release& release : reader.get_salvage(unit_count)) send(subscription, release);
+    end.last_resumable_bundle = reader.find_last_resumable_bundle(unit_count);
   }
   send_end(subscription, end);
 }
@@ -306,9 +308,10 @@ bool OutputStreams::start_replay(Subscription& subscription, LogIndex commit_ind
 
 bool OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) {
   if (subscription.next_video >= first_live_salvage_bundle) {
-    if (allows_live_salvage_) send_live_salvage(subscription, {.is_interrupted = true});
+    if (live_salvage_end_)
+      send_live_salvage(subscription, {.is_interrupted = live_salvage_end_->is_interrupted});
     // The edge may have learned of the interruption first.
-    if (allows_live_salvage_ || runtime_.now() < subscription.open_time + interruption_timeout) return false;
+    if (live_salvage_end_ || runtime_.now() < subscription.open_time + interruption_timeout) return false;
   }
   // A log with a leader has no other salvage.
   if (subscription.next_video >= first_salvage_bundle) {

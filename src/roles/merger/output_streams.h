@@ -51,8 +51,8 @@ class OutputStreams {
   uint32_t count_viewers() const;
   size_t size() const { return subscriptions_.size(); }
   void prefetch_members() const { prefetch_elements(subscriptions_); }
-  /// For a leader whose log has been interrupted. A last copy always serves live salvages.
-  void allow_live_salvage() { allows_live_salvage_ = true; }
+  /// For a leader whose log takes no more input; `end` follows them. A last copy always serves live salvages.
+  void allow_live_salvage(EndRelease end) { live_salvage_end_ = end; }
 
   /// The log lacks units that no other copy has, so viewers get an error in place of the end.
   void set_truncated(bool is_truncated) { is_truncated_ = is_truncated; }
@@ -108,7 +108,7 @@ class OutputStreams {
   bool is_truncated_ = false;
   SlidingWindow<std::pair<LogIndex, Release>> uncommitted_;
   std::vector<Subscription> subscriptions_;
-  bool allows_live_salvage_ = false;
+  std::optional<EndRelease> live_salvage_end_;
   /// By origin.
   std::map<BundleIndex, LiveSalvageReader> live_salvages_;
 };

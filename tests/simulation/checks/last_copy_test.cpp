@@ -245,6 +245,25 @@ TEST_F(LastCopyTest, PartialCopyIsServedAndEndsWithAnError) {
   }
 }
 
+TEST_F(LastCopyTest, SalvageEndsWithAnErrorAtADamagedEntry) {
+  plan.cluster.node_counts[Role::merger] = 3;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  SimulatedCluster::kill_node(*replicas[0]);
+  erase_disks({replicas[1], replicas[2]});
+  SimulatedDisk::Replica& replica = replicas[0]->data.disk.replicas.at(first_incarnation);
+  replica.damaged_indexes.insert(LogIndex{replica.entries.size() - 20});
+  get_cluster().start_node(*replicas[0]);
+  run_for(8s);
+  ASSERT_TRUE(find_entry()->has_lost_majority);
+  restart_edges();
+  for (const BundleIndex first_bundle : {BundleIndex{0}, first_salvage_bundle}) {
+    const Reading reading = read_output(first_bundle);
+    EXPECT_GT(reading.bundle_count, 0);
+    EXPECT_EQ(reading.error.value_or(Error{}).code, ErrorCode::cursor_expired);
+  }
+}
+
 TEST_F(LastCopyTest, BestCopyThatLacksAcknowledgedUnitsEndsWithAnError) {
   plan.faults.exceeds_durability_promise = true;
   plan.cluster.node_counts[Role::merger] = 5;

@@ -134,6 +134,28 @@ TEST_P(LiveSalvageTest, ShowEndsIfTheQuorumIsLostBeforeAFollowerLearnsOfTheLastC
 
 using MergerOutageTest = ScriptedRunTest;
 
+TEST_F(MergerOutageTest, ViewerGetsTheUnitsOfAMajorityThatReturnsWhileTheSuccessorIsUnreachable) {
+  plan.cluster.node_counts[Role::merger] = 6;
+  plan.cluster.node_counts[Role::edge] = 1;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  for (SimulatedNode* merger : get_cluster().list_nodes(Role::merger)) {
+    if (std::ranges::count(replicas, merger) == 0)
+      get_network().partition(merger->host, get_cluster().list_nodes(Role::edge).front()->host);
+  }
+  SimulatedCluster::kill_node(*replicas[2]);
+  run_for(300ms);
+  for (const size_t index : {0, 1}) replicas[index]->host.pause();
+  run_for(3s);
+  ASSERT_EQ(get_workload().get_incarnation_count(), 2);
+  for (const size_t index : {0, 1}) replicas[index]->host.resume();
+  run_for(3s);
+  get_network().heal_partitions();
+  get_cluster().start_node(*replicas[2]);
+  run_for(3s);
+  finish_run();
+}
+
 TEST_F(MergerOutageTest, BroadcastKeepsItsIncarnationWhileTheMergersStartInTurn) {
   plan.cluster.node_counts[Role::merger] = 7;
   start_run();

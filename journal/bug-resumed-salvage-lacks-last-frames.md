@@ -1,0 +1,13 @@
+# A viewer that resumed inside its live salvage lacked the last frames
+
+- **Found by:** a developer, a model, as the rest of [an earlier fix](bug-salvage-cursor-loses-units.md).
+- **How it showed:** the quorum returned with a shorter log, and the viewer skipped the frames whose audio only the longer log had. If the show had ended instead, it got none of the rest.
+- **Cause:** those frames pair differently in the shorter log, and their indexes may have only one content. The leader of an ended show served no live salvage at all.
+- **Fix:** up to there, a salvage pairs as the output does, so a cursor into it names a bundle of the output. The merger says up to which cursor that causes no repeat, and the edge continues
+  with the salvage of that origin, after `BundlesSkipped`. Any leader whose input has ended serves live salvages. A merger also reads a salvage again once its log has changed.
+- **Cost:** one more round trip to the merger for such a viewer.
+- **What remains:**
+  - A plain viewer needs a new incarnation id for each jump of the index, and only one is reserved.
+  - If the video lags and the cursor is already beyond the common bundles, the rest is audio. Only the missing frames tell how much of it the viewer has, and no running merger holds them. It is skipped rather than repeated.
+- **Test:** `SalvageResumeTest` and `UnitLossTest.ViewerResumesInsideTheLiveSalvageOfAnEndedShowAfterItsQuorumHasReturned`. The second, and the first with a lag of 60 ms, were seen to fail without the fix.
+  The new read of a changed log has no test of its own. `KnownLossTest.PlainViewerThatResumesInsideItsLiveSalvageGetsTheLastFrames` is the expected failure.
