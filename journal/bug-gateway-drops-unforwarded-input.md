@@ -13,7 +13,7 @@
 
 ## What remains
 
-Units that were forwarded to a leader just before it failed are not sent again. The tester's case lost 1 of 420 frames, and a paused leader costs
+Units that were forwarded to a leader just before it failed are not sent again, but [a later fix](bug-absent-majority-holds-units.md) puts them into the live salvage. Before it, the tester's case lost 1 of 420 frames, and a paused leader costs
 5 units in the simulator. A leader that fails while it still paces a backlog can take the ingest's whole window of 512 units with it.
 
 | Option | Outcome |

@@ -27,6 +27,17 @@ class UnitWindow {
     return unit;
   }
 
+  /// The same for the oldest such unit of either source.
+  std::optional<Unit> pop_below(const PerSource<uint64_t>& end_sequence) {
+    const auto get_order = [&](Source source) {
+      const auto& queue = queues_[source];
+      return queue.empty() || queue.front().unit.sequence >= end_sequence[source] ? next_order_
+                                                                                  : queue.front().order;
+    };
+    const Source source = get_order(Source::video) < get_order(Source::audio) ? Source::video : Source::audio;
+    return pop_below(source, end_sequence[source]);
+  }
+
   /// Removes and returns the newest unit of `source` if its sequence is at least `first_sequence`.
   std::optional<Unit> pop_from(Source source, uint64_t first_sequence) {
     auto& queue = queues_[source];

@@ -38,6 +38,14 @@ Link* LeaderTracker::find_leader_link(ChannelId channel) const {
   return found == channels_.end() ? nullptr : found->second.leader_link;
 }
 
+std::vector<Link*> LeaderTracker::list_member_links(ChannelId channel) const {
+  std::vector<Link*> links;
+  for (const NodeId node : channels_.at(channel).members) {
+    if (Link* link = members_.at(node).link; link != nullptr && link->is_up()) links.push_back(link);
+  }
+  return links;
+}
+
 void LeaderTracker::confirm_leader(ChannelId channel) {
   Channel* state = find_channel(channel);
   if (state == nullptr || state->leader_link == nullptr) return;

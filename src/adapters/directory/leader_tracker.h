@@ -33,6 +33,8 @@ class LeaderTracker {
 
   /// The link of the last on_leader, or null after on_leader_lost. It may be silent.
   Link* find_leader_link(ChannelId channel) const;
+  /// The links that are up to the mergers of a tracked channel.
+  std::vector<Link*> list_member_links(ChannelId channel) const;
   /// Call when the leader accepts a stream. Only that, not a notice, proves that the channel has a leader.
   void confirm_leader(ChannelId channel);
   /// Call on CloseStream with `unavailable` for a current stream. Runs on_leader_lost now, and on_leader

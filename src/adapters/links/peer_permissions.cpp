@@ -27,6 +27,7 @@ bool may_send(Role role, MessageType type) {
     case SuspendInput::type:
     case InputDeferred::type:
     case InterruptedSession::type:
+    case CarriedUnits::type:
       return role == Role::ingest;
     case Subscribe::type:
       return role == Role::edge;

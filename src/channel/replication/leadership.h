@@ -18,6 +18,7 @@ class Leadership {
   Leadership(ReplicaEnvironment& environment, ReplicaLog& log, const Placement& placement);
 
   Replicator& get_replicator() { return replicator_; }
+  const Replicator& get_replicator() const { return replicator_; }
   /// The voters that are reachable, caught up, may vote and hold the history.
   size_t count_complete_voters() const;
   /// The followers that are caught up, but still fetch history.

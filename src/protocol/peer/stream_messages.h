@@ -130,6 +130,8 @@ struct InputProgress {
   std::optional<Error> end_cause;
   /// Set while the log says so, for a publisher that has reconnected.
   std::optional<InputSuspension> suspension;
+  /// Every replica has synced the units before these sequence numbers.
+  PerSource<uint64_t> replicated_end;
 };
 
 /// Sent to ingests, edges and mergers when it changes. Ingests limit the units in flight of each channel

@@ -170,7 +170,17 @@ Duration LeaderStream::get_lateness() const {
   return lateness;
 }
 
-void LeaderStream::apply_progress(const PublishProgress& progress) {
+CarriedUnits LeaderStream::list_carried_units() const {
+  CarriedUnits message = retained_units_.create_message(key_.channel, session_.id);
+  // A backup continues the successor after these units, and its encoder cannot send them again.
+  window_.for_each([&](const Unit& unit) {
+    if (is_backup_ && unit.sequence < forwarded_end_[unit.source]) message.units.push_back(unit);
+  });
+  return message;
+}
+
+void LeaderStream::apply_progress(const InputProgress& message) {
+  const PublishProgress& progress = message.progress;
   is_answered_ = true;
   // From now on a leader that does not know the session must refuse it instead of letting it take over.
   session_.resumed_incarnation = key_.channel;
@@ -178,13 +188,16 @@ void LeaderStream::apply_progress(const PublishProgress& progress) {
   const size_t previous_count = window_.size();
   for (const auto& range : progress.rejected)
     rejected_end_[range.source] = std::max(rejected_end_[range.source], range.end_sequence);
+  while (auto unit = window_.pop_below(progress.next_sequence)) {
+    const Source source = unit->source;
+    unit_times_[source].pop_front();
+    served_times_[source] += unit->get_duration();
+    if (unit->sequence >= rejected_end_[source])
+      acknowledged_timestamps_[source] = unit->timestamp + progress.timestamp_offset;
+    retained_units_.add_unit(std::move(*unit), progress);
+  }
+  retained_units_.apply_progress(message);
   for (const Source source : all_sources) {
-    while (const auto unit = window_.pop_below(source, progress.next_sequence[source])) {
-      unit_times_[source].pop_front();
-      served_times_[source] += unit->get_duration();
-      if (unit->sequence >= rejected_end_[source])
-        acknowledged_timestamps_[source] = unit->timestamp + progress.timestamp_offset;
-    }
     settled_end_[source] = std::max(settled_end_[source], progress.next_sequence[source]);
     sent_end_[source] = std::max(sent_end_[source], settled_end_[source]);
   }

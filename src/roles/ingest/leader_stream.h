@@ -3,6 +3,7 @@
 #include "adapters/links/link_pool.h"
 #include "client/unit_window.h"
 #include "protocol/peer/stream_messages.h"
+#include "roles/ingest/retained_units.h"
 #include "roles/ingest/send_queue.h"
 
 namespace tracksplit {
@@ -72,7 +73,8 @@ class LeaderStream {
   }
   /// Lets the stream end after the units that the leader already has.
   void discard_deferred_units() { deferred_units_.clear(); }
-  void apply_progress(const PublishProgress& progress);
+  void apply_progress(const InputProgress& message);
+  CarriedUnits list_carried_units() const;
 
   /// Of the last acknowledged units, with the session's offset.
   const PerSource<std::optional<SourceTime>>& get_acknowledged_timestamps() const {
@@ -118,6 +120,7 @@ class LeaderStream {
   bool is_probe_ = false;
   Link* link_ = nullptr;
   UnitWindow window_;
+  RetainedUnits retained_units_;
   /// Each leader needs them until a frame of the session is settled.
   std::vector<Unit> references_;
   size_t reference_size_ = 0;

@@ -237,7 +237,7 @@ void PublisherConnection::handle_message(const InputProgress& message) {
   }
   outage_monitor_.record_progress(context_.runtime.get_observed_time());
   update_interruption();
-  stream_->apply_progress(progress);
+  stream_->apply_progress(message);
   for (const NodeId merger : limiting_mergers_) context_.overload.record_progress(merger);
   validator_.advance_to(progress.next_sequence);
 
@@ -541,10 +541,21 @@ void PublisherConnection::update_interruption() {
   const auto& [video, audio] = stream_->get_acknowledged_timestamps();
   context_.references.set_interruption(stream_->get_key().channel, request_.session.id,
                                        is_interrupted ? std::max(video, audio) : std::nullopt);
+  // The units must be there before the edges ask for the salvage, and the publisher may be redirected first.
+  if (is_interrupted) send_carried_units();
+}
+
+void PublisherConnection::send_carried_units() {
+  const CarriedUnits message = stream_->list_carried_units();
+  if (message.units.empty()) return;
+  for (Link* link : context_.leaders.list_member_links(message.channel)) {
+    if (link->get_peer_version() >= CarriedUnits::min_protocol_version) link->send(message);
+  }
 }
 
 void PublisherConnection::leave_incarnation(ChannelId channel) {
   ++context_.counters.lost_incarnation_count;
+  if (stream_) send_carried_units();
   if (stream_) context_.directory.report_timeline_end(channel, {stream_->get_acknowledged_timestamps()});
   detach_channel();
   if (state_ != State::accepted && !is_resuming()) {

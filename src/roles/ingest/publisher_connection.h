@@ -98,6 +98,7 @@ class PublisherConnection {
   void check_leader();
   /// Tells the ReferenceForwarder when `is_interrupted_` changes.
   void update_interruption();
+  void send_carried_units();
   /// `channel` is interrupted, so the publisher continues on a later incarnation.
   void leave_incarnation(ChannelId channel);
 

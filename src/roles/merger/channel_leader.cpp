@@ -109,7 +109,8 @@ void ChannelLeader::publish_committed() {
   output_meter_.observe_commit(commit_index, runtime_.now());
   attribution_.observe_pauses(runtime_.get_paused_time(), runtime_.now());
   attribution_.observe_commit(commit_index, runtime_.now());
-  input_.acknowledge_units(commit_index);
+  input_.acknowledge_units(commit_index,
+                           replica_.get_leadership().get_replicator().compute_replicated_index());
   // A viewer may resume in the salvage that it got while an ended log had no quorum.
   if (is_interrupted_ || state_.get_input().is_ended) outputs_.allow_live_salvage({is_interrupted_});
   outputs_.publish(commit_index);

@@ -65,6 +65,21 @@ void HostedChannel::observe_arrivals(const Append& message) {
   }
 }
 
+void HostedChannel::handle_carried_units(CarriedUnits message) {
+  carried_units_deadline_ = replica_context_.runtime.get_observed_time() + default_timing.close_timeout;
+  const auto get_key = [](const Unit& unit) { return std::pair(unit.source, unit.sequence); };
+  if (carried_units_ != nullptr && carried_units_->session_id == message.session_id &&
+      std::ranges::equal(carried_units_->units, message.units, {}, get_key, get_key))
+    return;
+  clock_.observe_unknown_entries(replica_context_.runtime.now());
+  set_carried_units(std::make_shared<CarriedUnits>(std::move(message)));
+}
+
+void HostedChannel::set_carried_units(std::shared_ptr<const CarriedUnits> units) {
+  carried_units_ = std::move(units);
+  if (OutputStreams* outputs = get_outputs()) outputs->set_carried_units(carried_units_);
+}
+
 void HostedChannel::handle_peer_down(NodeId peer) {
   driver_.run_step([&] { replica_.handle_link_down(peer); });
 }
@@ -103,6 +118,7 @@ void HostedChannel::continue_rebuild() {
     leader_ = std::make_unique<ChannelLeader>(lease_context_, driver_, clock_,
                                               std::move(rebuild_->get_state()), handlers_.request_flush);
     rebuild_ = nullptr;
+    leader_->get_outputs().set_carried_units(carried_units_);
     if (const ChannelEntry* entry = directory_.find_channel(get_id())) leader_->follow_entry(*entry);
     handlers_.on_leadership();
   }
@@ -112,6 +128,9 @@ void HostedChannel::handle_tick() {
   driver_.handle_tick();
   follow_role();
   orphan_reporter_.handle_tick(replica_, directory_, replica_context_.runtime.get_observed_time());
+  if (carried_units_ != nullptr && replica_.has_live_leader() &&
+      replica_context_.runtime.get_observed_time() >= carried_units_deadline_)
+    set_carried_units(nullptr);
   if (leader_ == nullptr) return;
   log_membership_change();
   leader_->get_leases().handle_tick(replica_.get_commit_index());
@@ -184,6 +203,7 @@ void HostedChannel::publish_last_copy() {
     clock_.infer_arrivals(driver_.get_log(), nullptr, replica_context_.runtime.now());
     last_copy_ = std::make_unique<LastCopyReader>(replica_context_.runtime, driver_.get_log(),
                                                   driver_.get_work_budget(), clock_, handlers_.request_flush);
+    last_copy_->get_outputs().set_carried_units(carried_units_);
   }
   if (!last_copy_->publish(*entry)) return;
   if (entry->state == ChannelState::live && last_copy_->has_replicated_stream_end(previous_led_term_)) {

@@ -37,6 +37,7 @@ class HostedChannel {
   void update_entry(const ChannelEntry& entry);
   /// A later incarnation continues this one's timeline.
   void handle_successor() { timeline_reporter_.start_reporting(); }
+  void handle_carried_units(CarriedUnits message);
   /// `entry` does not list this node. Returns false if it may predate the placement that did.
   bool is_removed_by(const ChannelEntry& entry) const {
     return entry.placement_version > replica_.get_log().get_state().created_placement_version &&
@@ -89,6 +90,7 @@ class HostedChannel {
   void follow_role();
   void continue_rebuild();
   void publish_last_copy();
+  void set_carried_units(std::shared_ptr<const CarriedUnits> units);
   void report_to_coordinator();
   void send_report(const ChannelReport& report);
 
@@ -103,6 +105,9 @@ class HostedChannel {
   bool is_last_copy_ = false;
   OrphanReporter orphan_reporter_;
   TimelineReporter timeline_reporter_;
+  std::shared_ptr<const CarriedUnits> carried_units_;
+  /// In observed time. From then on, a leader makes `carried_units_` unnecessary.
+  Instant carried_units_deadline_;
 
   Term led_term_{};
   Term previous_led_term_{};

@@ -501,19 +501,23 @@ void InputStream::queue_progress() {
   publisher_->uncommitted.push_back({state_.get_next_index() - 1, std::move(progress)});
 }
 
-void InputStream::acknowledge_units(LogIndex commit_index) {
+void InputStream::acknowledge_units(LogIndex commit_index, LogIndex replicated_index) {
   if (!unit_index_ && has_unit()) unit_index_ = state_.get_next_index() - 1;
   has_committed_unit_ = unit_index_ && *unit_index_ <= commit_index;
   if (!publisher_) return;
   auto& uncommitted = publisher_->uncommitted;
   while (!uncommitted.empty() && uncommitted.front().first <= commit_index) {
-    PublishProgress progress = std::move(uncommitted.front().second);
+    auto [index, progress] = std::move(uncommitted.front());
     uncommitted.pop_front();
+    if (publisher_->unreplicated_index <= replicated_index) {
+      publisher_->unreplicated_index = index;
+      publisher_->replicated_end = std::exchange(publisher_->unreplicated_end, progress.next_sequence);
+    }
     const bool is_superseded = !uncommitted.empty() && uncommitted.front().first <= commit_index;
     if (!is_superseded || !progress.rejected.empty()) {
       std::optional<Error> cause = progress.is_ended ? end_cause_ : std::nullopt;
-      publisher_->link->send(
-          InputProgress{publisher_->stream, std::move(progress), std::move(cause), describe_suspension()});
+      publisher_->link->send(InputProgress{publisher_->stream, std::move(progress), std::move(cause),
+                                           describe_suspension(), publisher_->replicated_end});
     }
   }
 }

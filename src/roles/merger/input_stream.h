@@ -38,7 +38,8 @@ class InputStream {
 
   /// Logs the waiting units that the pacers allow.
   void admit_units();
-  void acknowledge_units(LogIndex commit_index);
+  /// Every replica has synced `replicated_index`.
+  void acknowledge_units(LogIndex commit_index, LogIndex replicated_index = {});
   /// Ends the stream if its publisher has been away or idle for too long, and outputs the last units of a
   /// silent one.
   void handle_tick();
@@ -77,6 +78,10 @@ class InputStream {
     /// Progress to report once its log index is committed, and how far that reaches.
     SlidingWindow<std::pair<LogIndex, PublishProgress>> uncommitted;
     PerSource<uint64_t> reported_sequence;
+    /// See InputProgress. It becomes `unreplicated_end` once every replica has `unreplicated_index`.
+    PerSource<uint64_t> replicated_end;
+    PerSource<uint64_t> unreplicated_end;
+    LogIndex unreplicated_index{};
   };
   /// From the ChannelEntry.
   struct Timeline {

@@ -21,8 +21,12 @@ BundleIndex resolve_origin(const StoredLog& log, BundleIndex origin) {
 }  // namespace
 
 LiveSalvageReader::LiveSalvageReader(const StoredLog& log, BundleIndex origin,
+                                     std::shared_ptr<const CarriedUnits> carried_units,
                                      std::function<void()> on_readable)
-    : log_(log), origin_(resolve_origin(log, origin)), on_readable_(std::move(on_readable)) {
+    : log_(log),
+      origin_(resolve_origin(log, origin)),
+      carried_units_(std::move(carried_units)),
+      on_readable_(std::move(on_readable)) {
   const std::optional<LogIndex> index = log.find_checkpoint(origin_, log.get_last_index());
   for (const Source source : all_sources) {
     const bool is_present = log.get_config().request.rates[source].is_present();
@@ -35,6 +39,8 @@ LiveSalvageReader::LiveSalvageReader(const StoredLog& log, BundleIndex origin,
     auto snapshot = decode<ChannelSnapshot>(checkpoint.snapshot);
     progress_ = std::move(snapshot.outputs);
     next_index_ = checkpoint.replay_from;
+    input_ = snapshot.input;
+    input_index_ = *index;
     for (const Source source : all_sources) {
       units_[source] = SlidingWindow<LoggedUnit, Position>(snapshot.first_positions[source]);
       gap_until_[source] = snapshot.input.sources[source].gap_until;
@@ -58,6 +64,8 @@ bool LiveSalvageReader::read_units() {
       if (position == units_.video.get_end()) units_.video.push_back(frame);
     }
     frames_ = {};
+    if (carried_units_ != nullptr && next_index_ > log_.get_last_index())
+      append_carried_units(*carried_units_, input_, next_index_, units_);
     remaining_ = find_remaining_units(progress_, std::exchange(units_, {}), gap_until_, origin_);
     log_state_ = get_log_state();
   }
@@ -69,6 +77,14 @@ void LiveSalvageReader::add_entries(const EncodedEntries& entries) {
   if (entries.count == 0) next_index_ = {};
   for (const LogEntry& entry : decode_entries(entries)) {
     const LogIndex index = next_index_++;
+    if (index > input_index_) {
+      input_index_ = index;
+      std::visit(
+          [this](const auto& record) {
+            if constexpr (requires { input_.apply_record(record); }) input_.apply_record(record);
+          },
+          entry.record);
+    }
     if (const auto* gap = std::get_if<GapRecord>(&entry.record))
       gap_until_[gap->source] = std::max(gap_until_[gap->source], gap->until);
     // A former leader may have ended a log that a later one has continued.

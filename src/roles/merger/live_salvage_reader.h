@@ -4,6 +4,7 @@
 #include "channel/merge/frame_loader.h"
 #include "channel/merge/salvage.h"
 #include "channel/replication/stored_log.h"
+#include "roles/merger/carried_units.h"
 
 namespace tracksplit {
 
@@ -12,7 +13,9 @@ namespace tracksplit {
 class LiveSalvageReader {
  public:
   /// `origin` is that of a LiveSalvageId. `on_readable` runs when a read has finished.
-  LiveSalvageReader(const StoredLog& log, BundleIndex origin, std::function<void()> on_readable);
+  /// `carried_units`, if set, may extend the log.
+  LiveSalvageReader(const StoredLog& log, BundleIndex origin,
+                    std::shared_ptr<const CarriedUnits> carried_units, std::function<void()> on_readable);
 
   /// The log has changed since it was read.
   bool is_outdated() const { return remaining_ && log_state_ != get_log_state(); }
@@ -35,7 +38,11 @@ class LiveSalvageReader {
 
   const StoredLog& log_;
   BundleIndex origin_;
+  std::shared_ptr<const CarriedUnits> carried_units_;
   std::function<void()> on_readable_;
+  /// Has applied the log up to `input_index_`.
+  InputState input_;
+  LogIndex input_index_{};
   OutputProgress progress_;
   UnitWindows units_;
   FrameLoader frames_;

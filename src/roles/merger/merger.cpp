@@ -284,9 +284,9 @@ class Merger::Impl {
               frame, [&](auto message) { handle_lease(link.get_peer(), std::move(message)); }) ||
           dispatch_frame<ProcessorLoad>(frame, [&](auto load) { pool->handle_load(link.get_peer(), load); });
     } else {
-      is_known = dispatch_frame<OpenInput, ReferenceFrame, InterruptedSession, SuspendInput, InputDeferred,
-                                MergerCutoff, EndInput, Subscribe, ReportAudience, CloseStream, WatchLeader,
-                                UnwatchLeader>(
+      is_known = dispatch_frame<OpenInput, ReferenceFrame, InterruptedSession, CarriedUnits, SuspendInput,
+                                InputDeferred, MergerCutoff, EndInput, Subscribe, ReportAudience, CloseStream,
+                                WatchLeader, UnwatchLeader>(
           frame, [&](auto message) { handle_stream(link, std::move(message)); });
     }
     if (!is_known && !directory_.serve_cached_view(link, frame)) link.handle_unknown_frame(frame);
@@ -352,6 +352,11 @@ class Merger::Impl {
       leader->get_input().close(link, message.stream);
     if (OutputStreams* outputs = find_outputs_for_update(message.stream.channel))
       outputs->close(link, message.stream);
+  }
+
+  void handle_stream(Link& /*link*/, CarriedUnits message) {
+    if (HostedChannel* channel = channels_.find_channel_for_update(message.channel))
+      channel->handle_carried_units(std::move(message));
   }
 
   void handle_stream(Link& link, const MergerCutoff& message) {

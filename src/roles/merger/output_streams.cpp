@@ -250,7 +250,8 @@ void OutputStreams::send_live_salvage(Subscription& subscription, OutputEnded en
     if (finished == live_salvages_.end()) return;
     live_salvages_.erase(finished);
   }
-  LiveSalvageReader& reader = live_salvages_.try_emplace(origin, log_, origin, request_flush_).first->second;
+  LiveSalvageReader& reader =
+      live_salvages_.try_emplace(origin, log_, origin, carried_units_, request_flush_).first->second;
   if (!reader.read_units()) return;
   accept(subscription);
   if (unit_count == 0) {

@@ -53,6 +53,9 @@ class OutputStreams {
   void prefetch_members() const { prefetch_elements(subscriptions_); }
   /// For a leader whose log takes no more input; `end` follows them. A last copy always serves live salvages.
   void allow_live_salvage(EndRelease end) { live_salvage_end_ = end; }
+  void set_carried_units(const std::shared_ptr<const CarriedUnits>& units) {
+    if (std::exchange(carried_units_, units) != units) live_salvages_.clear();
+  }
 
   /// The log lacks units that no other copy has, so viewers get an error in place of the end.
   void set_truncated(bool is_truncated) { is_truncated_ = is_truncated; }
@@ -109,6 +112,7 @@ class OutputStreams {
   SlidingWindow<std::pair<LogIndex, Release>> uncommitted_;
   std::vector<Subscription> subscriptions_;
   std::optional<EndRelease> live_salvage_end_;
+  std::shared_ptr<const CarriedUnits> carried_units_;
   /// By origin.
   std::map<BundleIndex, LiveSalvageReader> live_salvages_;
 };

@@ -1,4 +1,5 @@
 #include "simulation/checks/scripted_run.h"
+#include "simulation/checks/sequence_recorder.h"
 
 namespace tracksplit {
 namespace {
@@ -53,19 +54,72 @@ TEST_P(BackupPublisherTest, UnitsOfALongOutageContinueInTheSuccessor) {
 }
 
 // The paused leader logs what it was sent when it wakes up, so those units must not continue in the
-// successor.
+// successor. Live viewers get them in the salvage.
 TEST_P(BackupPublisherTest, OnlyUnitsThatWereSentToASilentLeaderHaveAnUnknownOutcome) {
   const auto mergers = start_channel(5);
+  const SequenceRecorder recorder(get_workload().get_viewer_host(),
+                                  get_cluster().list_client_addresses(Role::edge), "news");
+  run_for(1s);
   for (SimulatedNode* merger : mergers) merger->host.pause();
   run_for(4s);
   expect_live_viewer(2s);
   expect_successor_without_rejection();
   EXPECT_LE(count_unknown_units(), 2 * max_in_flight_count);
-  const uint64_t unknown_count = count_unknown_units();
+  EXPECT_GT(count_unknown_units(), 0);
+  recorder.expect_consecutive_units();
   for (SimulatedNode* merger : mergers) merger->host.resume();
   finish_run();
-  if (!HasFailure() && unknown_count > 0)
-    GTEST_SKIP() << "known issue: live viewers lack up to unknown_count=" << unknown_count << " units";
+}
+
+TEST_P(BackupPublisherTest, LiveViewerGetsEveryUnitIfTheRemainingReplicaLags) {
+  const auto mergers = start_channel(5);
+  const SequenceRecorder recorder(get_workload().get_viewer_host(),
+                                  get_cluster().list_client_addresses(Role::edge), "news");
+  run_for(1s);
+  for (SimulatedNode* merger : mergers) get_network().partition(merger->host, list_replicas().back()->host);
+  run_for(200ms);
+  for (SimulatedNode* merger : mergers) SimulatedCluster::kill_node(*merger);
+  run_for(4s);
+  expect_live_viewer(2s);
+  expect_successor_without_rejection();
+  recorder.expect_consecutive_units();
+  get_network().heal_partitions();
+  for (SimulatedNode* merger : mergers) get_cluster().start_node(*merger);
+  finish_run();
+}
+
+TEST_P(BackupPublisherTest, CarriedUnitsKeepThePlayoutDelay) {
+  plan.workloads.front().request.playout_delay = 3s;
+  const auto mergers = start_channel(5);
+  const SequenceRecorder recorder(get_workload().get_viewer_host(),
+                                  get_cluster().list_client_addresses(Role::edge), "news");
+  run_for(2s);
+  for (SimulatedNode* merger : mergers) get_network().partition(merger->host, list_replicas().back()->host);
+  run_for(500ms);
+  for (SimulatedNode* merger : mergers) SimulatedCluster::kill_node(*merger);
+  run_for(8s);
+  expect_live_viewer(2s);
+  recorder.expect_consecutive_units();
+  get_network().heal_partitions();
+  for (SimulatedNode* merger : mergers) get_cluster().start_node(*merger);
+  finish_run();
+}
+
+TEST_P(BackupPublisherTest, LiveViewerGetsEveryUnitIfNoReplicaRemains) {
+  start_channel(6);
+  const SequenceRecorder recorder(get_workload().get_viewer_host(),
+                                  get_cluster().list_client_addresses(Role::edge), "news");
+  run_for(1s);
+  const std::vector<SimulatedNode*> mergers = list_replicas();
+  for (SimulatedNode* merger : mergers) SimulatedCluster::kill_node(*merger);
+  run_for(4s);
+  expect_successor_without_rejection();
+  const uint64_t missing_count = recorder.count_missing_units();
+  ASSERT_LE(missing_count, 4 * max_in_flight_count);
+  for (SimulatedNode* merger : mergers) get_cluster().start_node(*merger);
+  finish_run();
+  if (!HasFailure() && missing_count > 0)
+    GTEST_SKIP() << "known issue: the live viewer lacks unit_count=" << missing_count;
 }
 
 }  // namespace

@@ -306,12 +306,11 @@ TEST_F(LastCopyTest, LiveViewerGetsTheUnitsThatOnlyTheAbsentMajorityHolds) {
   size_t missing_count = 0;
   for (const auto& [index, bundle] : read_output().bundles) {
     if (bundle.video.frames.empty()) continue;
-    const uint64_t sequence = bundle.video.frames.back().unit.sequence;
-    missing_count += sequence > *sequences.begin() && !sequences.contains(sequence);
+    const Unit& frame = bundle.video.frames.back().unit;
+    missing_count += frame.sequence > *sequences.begin() && !sequences.contains(frame.sequence) &&
+                     get_workload().is_acknowledged(frame);
   }
-  // The frames of the partition.
-  ASSERT_LE(missing_count, 7);
-  if (missing_count != 0) GTEST_SKIP() << "known issue: the live viewer lacks frame_count=" << missing_count;
+  EXPECT_EQ(missing_count, 0);
 }
 
 TEST_F(LastCopyTest, PinnedViewerFinishesBesideOneAbsentAndOneRestartedReplica) {

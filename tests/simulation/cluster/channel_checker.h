@@ -40,6 +40,9 @@ class ChannelChecker {
   void record_bundle(ViewerHistory& viewer, const Bundle& bundle);
   /// `viewer` leaves the incarnation of `replica`, from which it could have got every acknowledged unit.
   void record_departure(const ViewerHistory& viewer, const SimulatedDisk::Replica& replica);
+  bool is_acknowledged(const Unit& unit) const {
+    return source_units_.at(UnitKey(unit)).outcome == UnitOutcome::acknowledged;
+  }
   /// Checks each viewer by itself. Call it once the publisher has all outcomes.
   void check_skipped_units() const;
   /// Whether every disk of some acknowledged unit of `incarnation` was lost.

@@ -71,6 +71,8 @@ class ChannelWorkload {
   const std::deque<ViewerRecord>& get_viewers() const { return viewers_; }
   uint64_t get_outcome_count(UnitOutcome outcome) const { return outcome_counts_[to_integer(outcome)]; }
 
+  bool is_acknowledged(const Unit& unit) const { return checker_.is_acknowledged(unit); }
+
   bench::ChannelService& get_service() { return service_; }
   const bench::ChannelService& get_service() const { return service_; }
 

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "channel/merge/input_state.h"
+#include "channel/merge/pairing.h"
+#include "protocol/peer/handover_messages.h"
+
+namespace tracksplit {
+
+/// Appends the units of `carried` that continue a log, as its leader would have logged them from `next_index`
+/// on. `input` and `units` are the state at the log's end. It stops at the first unit that follows an unknown
+/// one or would be rejected, so that the result is a prefix of the leader's log.
+void append_carried_units(const CarriedUnits& carried, InputState input, LogIndex next_index,
+                          UnitWindows& units);
+
+}  // namespace tracksplit
