@@ -18,3 +18,9 @@ set_tests_properties(audit.fleet PROPERTIES LABELS fault_scenario PROCESSORS 6 T
 
 add_test(NAME audit.media COMMAND ${run_audit} --media --round-count 0)
 set_tests_properties(audit.media PROPERTIES LABELS fault_scenario PROCESSORS 6 TIMEOUT 900)
+
+add_test(NAME audit.majority COMMAND ${run_audit} --majority)
+add_test(NAME audit.shortage COMMAND ${run_audit} --shortage)
+set_tests_properties(audit.majority audit.shortage PROPERTIES LABELS "fault_scenario;extended" PROCESSORS 4 TIMEOUT 900)
+# It measures the disk's write rate.
+set_tests_properties(audit.shortage PROPERTIES RUN_SERIAL ON)

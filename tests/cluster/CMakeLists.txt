@@ -67,6 +67,20 @@ add_test(NAME scenario.brief_contention
                  ${PROJECT_SOURCE_DIR}/scenarios/brief_contention.toml)
 set_tests_properties(scenario.brief_contention PROPERTIES LABELS fault_scenario RUN_SERIAL ON TIMEOUT 400)
 
-# sentence_languages is not registered, because it lacks ten passing runs (journal/delayed-languages.md).
-# Not registered, because they do not pass ten runs of ten (journal/overload.md): short_shortages, repair_on_busy_disks
-# and *capacity_loss.
+# `.ci/run extended_scenarios` runs these.
+set(extended "fault_scenario;extended")
+add_scenario_test(admission_on_slow_disks 4 "${extended}")
+add_scenario_test(changing_links 4 "${extended}")
+add_scenario_test(double_failure_without_coordinator 6 "${extended}")
+add_scenario_test(extreme_sources 4 "${extended}")
+add_scenario_test(irregular_sources 4 "${extended}")
+add_scenario_test(partial_capacity_loss 8 "${extended}")
+add_scenario_test(planned_removals 4 "${extended}")
+add_scenario_test(rendition_faults 4 "${extended}")
+add_scenario_test(repair_on_busy_disks 8 "${extended}")
+add_scenario_test(rolling_restart 8 "${extended}")
+add_scenario_test(sentence_languages 12 "${extended}")
+add_scenario_test(short_shortages 8 "${extended}")
+foreach(name capacity_loss disk_capacity_loss ingest_capacity_loss)
+  add_scenario_test(${name} 16 "${extended};known_issue" "stall|late_resume|needless_suspension|wrong_survivor")
+endforeach()

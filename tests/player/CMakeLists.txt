@@ -24,4 +24,5 @@ foreach(browser chromium firefox)
   add_browser_tests(viewer_test.py ${browser} takeover return)
 endforeach()
 add_browser_tests(viewer_test.py chromium edge hls page)
-# dubbing_test.py is run by hand, because it takes 90 s, and a browser that lacks CPU time fails its checks of delay.
+add_browser_tests(dubbing_test.py chromium dubbing delayed_language)
+set_property(TEST player.chromium.dubbing player.chromium.delayed_language APPEND PROPERTY LABELS extended)
