@@ -1,8 +1,9 @@
-# etcd's ports have no handshake timeout
+# etcd's client port has no handshake timeout (open)
 
 - **Found by:** a developer, a model; it was a known issue.
-- **Symptom:** By reading: connections that never finish their handshake stay open.
-- **Cause:** etcd is a separate program, and its version 3.4 has no flag for that.
-- **Why it stays:** It would take a proxy in front of each member, on the path of every commit and heartbeat. That was not built. A firewall that admits only coordinators
-  closes the gap.
-- **Test:** None.
+- **Symptom:** With etcd 3.4.23 and TLS, the peer port closed a silent connection after 5.0 s. The client port still had it after 130 s.
+- **Cause:** etcd is a separate program, and that version has no flag for it.
+- **Tried:** `--grpc-keepalive-interval=1s` with `--grpc-keepalive-timeout=1s`, its only flags about idle clients. The connection again stayed open for all of 130 s.
+- **Not built:** A TLS proxy in front of the port, which the other coordinators need for membership changes. etcd would then have to trust plain connections on loopback, or every commit
+  would be encrypted twice. A firewall that admits only coordinators closes the gap.
+- **Test:** The expected failure `EtcdMemberTest.ConnectionsWithoutAHandshakeAreClosed`.

@@ -7,6 +7,7 @@
 
 #include "adapters/etcd/etcd_metadata.h"
 #include "adapters/etcd/etcd_program.h"
+#include "adapters/etcd/log_position.h"
 #include "adapters/etcd/member_disk.h"
 #include "adapters/etcd/start_rule.h"
 #include "adapters/links/status_query.h"
@@ -19,7 +20,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(MemberPhase, {{MemberPhase::waiting, "waiting"},
                                            {MemberPhase::voting, "voting"},
                                            {MemberPhase::bootstrapping, "bootstrapping"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, name, phase, disk_revision, is_disk_damaged,
-                                                is_serving, client_address, failed_attempt_count)
+                                                is_serving, client_address, failed_attempt_count, disk_term)
 
 namespace {
 
@@ -203,7 +204,9 @@ class EtcdMember::Supervisor {
     bool is_damaged = false;
     for (const auto& directory : {disk_.get_previous_path(), disk_.get_current_path()}) {
       if (!std::filesystem::exists(directory)) continue;
-      std::optional<StoreContents> contents = read_directory(directory);
+      std::optional<StoreContents> contents = read_directory(directory, false);
+      if (contents && is_of_first_generation(contents->leader) && MemberDisk::is_voter_directory(directory))
+        contents = read_directory(directory, true);
       if (!contents && MemberDisk::is_voter_directory(directory)) {
         // The previous directory is older than this one, and must not stand for it.
         is_damaged = true;
@@ -215,17 +218,21 @@ class EtcdMember::Supervisor {
     etcd_.stop_process();
     std::filesystem::remove_all(disk_.get_copy_path());
     const int64_t revision = disk_contents_.contents.leader.revision;
-    set_disk_revision(revision, is_damaged && revision == 0);
+    const bool has_term = is_of_first_generation(disk_contents_.contents.leader) &&
+                          MemberDisk::is_voter_directory(disk_contents_.directory);
+    set_disk_revision(revision, is_damaged && revision == 0,
+                      has_term ? read_log_position(disk_contents_.directory).term : 0);
   }
 
   /// Returns nothing if etcd cannot open `directory`.
-  std::optional<StoreContents> read_directory(const std::filesystem::path& directory) {
+  std::optional<StoreContents> read_directory(const std::filesystem::path& directory,
+                                              bool commits_whole_log) {
     // Only a voter's data gets further attempts, because it must not be skipped for opening slowly. A
     // learner's may never open, because a learner cannot elect itself.
     const bool is_voter = MemberDisk::is_voter_directory(directory);
     for (int attempt = 0; attempt < (is_voter ? max_read_attempt_count : 1); ++attempt) {
       try {
-        EtcdMetadata reader(etcd_.start_reader(directory, disk_.get_copy_path()));
+        EtcdMetadata reader(etcd_.start_reader(directory, disk_.get_copy_path(), commits_whole_log));
         return retry_request(is_voter ? Clock::time_point::max() : Clock::now() + stall_timeout, [&] {
           reader.read_leader(query_timeout);
           return reader.read_contents();
@@ -389,10 +396,11 @@ class EtcdMember::Supervisor {
     status_.is_serving = false;
   }
 
-  void set_disk_revision(int64_t revision, bool is_damaged) {
+  void set_disk_revision(int64_t revision, bool is_damaged, uint64_t term = 0) {
     const std::lock_guard lock(mutex_);
     status_.disk_revision = revision;
     status_.is_disk_damaged = is_damaged;
+    status_.disk_term = term;
   }
 
   const EtcdMemberOptions options_;

@@ -93,6 +93,10 @@ json encode_revision_check(const std::string& prefix, int64_t revision) {
 
 }  // namespace
 
+bool is_of_first_generation(const LeaderRecord& leader) {
+  return leader.revision > 0 && leader.revision < revisions_per_generation;
+}
+
 void EtcdMetadata::require_compatible_server(Duration timeout) {
   require_supported_etcd(
       "the member", client_.send_request("/v3/maintenance/status", json::object(), timeout).at("version"));

@@ -5,6 +5,10 @@
 
 namespace tracksplit {
 
+/// Whether `leader` is of a cluster that restore_contents has not filled: one of version 0.1.0, or an
+/// operator's.
+bool is_of_first_generation(const LeaderRecord& leader);
+
 /// Blocking access to the metadata in the endpoint's key namespace, through one etcd member. Each function
 /// throws std::exception if a request fails or times out.
 ///

@@ -5,6 +5,8 @@
 #include <fstream>
 #include <thread>
 
+#include "adapters/etcd/log_position.h"
+
 namespace tracksplit {
 namespace {
 
@@ -59,11 +61,14 @@ void EtcdProgram::start_learner(const fs::path& data_directory, const std::vecto
                 {initial_cluster, "--initial-cluster-state=existing"});
 }
 
-EtcdEndpoint EtcdProgram::start_reader(const fs::path& data_directory, const fs::path& copy_directory) {
+EtcdEndpoint EtcdProgram::start_reader(const fs::path& data_directory, const fs::path& copy_directory,
+                                       bool commits_whole_log) {
   stop_process();
   // --force-new-cluster rewrites the end of the log.
   fs::remove_all(copy_directory);
   fs::copy(data_directory, copy_directory, fs::copy_options::recursive);
+  if (commits_whole_log && !write_commit_index(copy_directory, read_log_position(copy_directory).index))
+    throw std::runtime_error("etcd's log is missing or damaged");
   start_process(copy_directory, options_.peer_listen_address, "127.0.0.1:0",
                 {fmt::format("--initial-cluster={}={}", options_.node.name, peer_url_), "--force-new-cluster",
                  "--heartbeat-interval=5", "--election-timeout=25"});

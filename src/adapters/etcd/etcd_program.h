@@ -20,9 +20,10 @@ class EtcdProgram {
   /// As the first of `members`. `data_directory` is empty.
   void start_learner(const std::filesystem::path& data_directory, const std::vector<MemberEntry>& members);
   /// Alone on a new copy of `data_directory` in `copy_directory`. Returns where it serves clients, which is
-  /// not where any coordinator or member dials.
+  /// not where any coordinator or member dials. With `commits_whole_log`, it also applies the entries beyond
+  /// the stored commit index.
   EtcdEndpoint start_reader(const std::filesystem::path& data_directory,
-                            const std::filesystem::path& copy_directory);
+                            const std::filesystem::path& copy_directory, bool commits_whole_log);
 
   bool is_running() { return process_ && process_->is_running(); }
   void stop_process() { process_.reset(); }

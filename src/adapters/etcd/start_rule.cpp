@@ -22,8 +22,13 @@ StartAction choose_start_action(const MemberStatus& self, const std::vector<Memb
   if (std::ranges::any_of(peers, &MemberStatus::is_disk_damaged) &&
       readable_count < compute_member_majority(peers.size() + 1))
     return StartAction::wait;
+  const auto lacks_term = [&](const MemberStatus& member) {
+    return has_data(member) && member.disk_term == 0;
+  };
+  const bool compares_terms = !lacks_term(self) && std::ranges::none_of(peers, lacks_term);
   const bool has_latest_disk = std::ranges::all_of(peers, [&](const MemberStatus& peer) {
     if (peer.disk_revision == MemberStatus::unknown_revision) return false;
+    if (compares_terms && self.disk_term != peer.disk_term) return self.disk_term > peer.disk_term;
     return self.disk_revision != peer.disk_revision ? self.disk_revision > peer.disk_revision
                                                     : self.name < peer.name;
   });

@@ -39,6 +39,9 @@ struct MemberStatus {
   std::string client_address;
   /// Since it last served.
   int failed_attempt_count = 0;
+  /// For a disk of version 0.1.0, the Raft term of its last entry; otherwise zero. Its `disk_revision` counts
+  /// entries that may not be committed, so among such disks a later term wins, as in an election.
+  uint64_t disk_term = 0;
 };
 
 enum class StartAction : uint8_t { wait, read_disk, bootstrap };

@@ -3,6 +3,8 @@
 #include "adapters/etcd/etcd_member.h"
 
 #include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <poll.h>
 
 #include <csignal>
 #include <fstream>
@@ -11,11 +13,14 @@
 #include "adapters/etcd/etcd_metadata.h"
 #include "adapters/etcd/etcd_program.h"
 #include "adapters/etcd/etcd_store.h"
+#include "adapters/etcd/log_position.h"
+#include "adapters/etcd/member_disk.h"
 #include "adapters/links/link_pool.h"
 #include "app/config/default_addresses.h"
 #include "app/launcher/port_allocator.h"
 #include "app/launcher/temporary_directory.h"
 #include "base/net/event_loop.h"
+#include "base/net/socket.h"
 #include "base/security/credentials.h"
 
 namespace tracksplit {
@@ -40,6 +45,22 @@ void signal_etcd_processes(int signal_number) {
     std::ifstream children(thread.path() / "children");
     for (pid_t child = 0; children >> child;) kill(child, signal_number);
   }
+}
+
+UniqueDescriptor connect_silently(const std::string& loopback_address) {
+  UniqueDescriptor descriptor(check_system_call(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
+  const sockaddr_in address{
+      .sin_family = AF_INET,
+      .sin_port = htons(std::stoi(loopback_address.substr(loopback_address.rfind(':') + 1))),
+      .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  check_system_call(connect(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+                    "connect");
+  return descriptor;
+}
+
+bool is_closed(const UniqueDescriptor& descriptor) {
+  pollfd request{descriptor.get(), POLLRDHUP};
+  return poll(&request, 1, 0) == 1;
 }
 
 class EtcdMemberTest : public testing::Test {
@@ -256,6 +277,41 @@ TEST_F(EtcdMemberTest, AMajorityOfTheDisksHasEachWriteWhenItIsAcknowledged) {
   }
 }
 
+TEST_F(EtcdMemberTest, DataOfTheFirstReleaseKeepsAWritePastItsStoredCommitIndex) {
+  start_cluster();
+  for (int index = 0; index < member_count; ++index) erase_member(index);
+  const EtcdMemberOptions& options = nodes_[0].options;
+  EtcdProgram etcd(options);
+  // That release had no generation, and made no second write.
+  const auto commit_value = [&](const std::string& value) {
+    etcd.start_new_cluster(get_data_path(0), 1);
+    EtcdMetadata metadata({options.client_listen_address});
+    std::optional<LeaderRecord> leader;
+    const auto try_read_leader = [&] {
+      try {
+        leader = metadata.read_leader(1s);
+      } catch (const EtcdError&) {
+      }
+      return leader.has_value();
+    };
+    EXPECT_TRUE(run_until(try_read_leader, timeout));
+    metadata.commit_transaction({leader.value().revision, value, {{"key", value}}}, timeout);
+    etcd.stop_process();
+  };
+  commit_value("old");
+  const uint64_t old_index = read_log_position(get_data_path(0)).index;
+  const filesystem::path database_path = get_data_path(0) / "member/snap/db";
+  filesystem::copy_file(database_path, get_copy_path(0));
+  commit_value("acknowledged");
+  // As a crash leaves them: the database and the commit index are behind the log.
+  filesystem::rename(get_copy_path(0), database_path);
+  ASSERT_TRUE(write_commit_index(get_data_path(0), old_index));
+  MemberDisk(options.directory).confirm_current_directory();
+
+  for (int index = 0; index < member_count; ++index) start_member(index);
+  expect_on_all_members("acknowledged");
+}
+
 TEST_F(EtcdMemberTest, ANewClusterHasAllEntriesAndFencesTheOldLeader) {
   start_cluster();
   const LeaderRecord old_record =
@@ -368,6 +424,16 @@ TEST_F(EtcdMemberTest, CredentialsAreRequiredWithTls) {
   EXPECT_TRUE(EtcdMetadata({address, files, true}).has_quorum(timeout));
   EXPECT_FALSE(EtcdMetadata({address}).has_quorum(5s));
   EXPECT_FALSE(EtcdMetadata({address, foreign_files}).has_quorum(5s));
+}
+
+TEST_F(EtcdMemberTest, ConnectionsWithoutAHandshakeAreClosed) {
+  create_credentials({directory_.get_path() / "authority", directory_.get_path() / "cluster"});
+  start_cluster(Credentials(directory_.get_path() / "cluster" / "coordinator").get_etcd_tls_files());
+  const UniqueDescriptor client_socket = connect_silently(nodes_[0].options.client_listen_address);
+  const UniqueDescriptor peer_socket = connect_silently(nodes_[0].options.peer_listen_address);
+  ASSERT_TRUE(run_until([&] { return is_closed(peer_socket); }, timeout));
+  if (!run_until([&] { return is_closed(client_socket); }, 1s))
+    GTEST_SKIP() << "known issue: etcd's client port keeps the connection";
 }
 
 TEST(EtcdMemberOptionsTest, OldVersionIsRefused) {

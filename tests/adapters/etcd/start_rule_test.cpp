@@ -7,8 +7,8 @@ namespace {
 
 constexpr int64_t unknown = MemberStatus::unknown_revision;
 
-MemberStatus make_waiting(const char* name, int64_t revision) {
-  return {.name = name, .disk_revision = revision};
+MemberStatus make_waiting(const char* name, int64_t revision, uint64_t term = 0) {
+  return {.name = name, .disk_revision = revision, .disk_term = term};
 }
 
 MemberStatus make_running(const char* name, MemberPhase phase = MemberPhase::voting) {
@@ -58,7 +58,10 @@ TEST(StartRuleTest, OnlyTheMostCurrentDiskBootstraps) {
       {{make_waiting("a", 4), damaged, damaged}, {wait, wait, wait}},
       {{make_waiting("a", 4), make_waiting("b", 0), damaged}, {wait, wait, wait}},
       {{make_waiting("a", 4), make_waiting("b", 0), make_waiting("c", 0)}, {bootstrap, wait, wait}},
-      {{make_waiting("a", 0), make_waiting("b", 0), damaged}, {wait, wait, wait}}};
+      {{make_waiting("a", 0), make_waiting("b", 0), damaged}, {wait, wait, wait}},
+      {{make_waiting("a", 9, 1), make_waiting("b", 8, 2), make_waiting("c", 0)}, {wait, bootstrap, wait}},
+      {{make_waiting("a", 8, 2), make_waiting("b", 9, 2), make_waiting("c", 9, 1)}, {wait, bootstrap, wait}},
+      {{make_waiting("a", 8, 2), make_waiting("b", 9, 1), make_waiting("c", 10)}, {wait, wait, bootstrap}}};
   for (size_t index = 0; index < std::size(cases); ++index) {
     EXPECT_EQ(choose_actions(cases[index].first), cases[index].second) << "case " << index;
   }
