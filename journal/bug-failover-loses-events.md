@@ -3,8 +3,11 @@
 - **Found by:** The manual, which admitted it.
 - **Symptom:** The summaries of the last 10 s and the moves of the last 6 s were missing after a failover.
 - **Cause:** They were aggregated only in memory.
-- **Fix:** Each transaction stores them under one key if they have changed, and the next coordinator appends them to the log. Still open: reports that
-  nodes send to a coordinator that has just failed are not repeated, and nobody observes a problem that begins and ends while no coordinator is
-  active.
-- **Cost:** One more key per transaction while events are aggregated.
-- **Test:** `EventsTest.FailoverLosesNoEventThatIsStillBeingAggregated`.
+- **Fix:** Each transaction stores them under one key if they have changed, and the next coordinator appends them to the log.
+- **Second fix:** Reports that nodes had sent to the failing coordinator were lost too. Nodes now number their reports of moves and refusals, and repeat those of the last 10 s after
+  a registration. The transaction that stores a report's events also stores its number, so it counts once.
+- **What remains:** A refusal that the coordinator makes itself is answered before it is stored; waiting would delay it and cost a transaction in an overload. Nobody observes a problem that begins and ends while no
+  coordinator is active.
+- **Cost:** Two more keys per transaction while events are aggregated. A failover from an earlier release can count the moves and refusals of 10 s twice.
+- **Test:** `EventsTest.FailoverLosesNoEventThatIsStillBeingAggregated`; `ReportToACoordinatorThatHasJustFailedIsRepeated`, which showed the bug before the second fix; and
+  `StoredReportCountsOnceAfterAFailoverAndThatOfARestartedNodeCounts`.

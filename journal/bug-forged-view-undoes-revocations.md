@@ -4,6 +4,6 @@
 - **Symptom:** By reading: whoever had an edge's key could offer a directory with a higher version, and the coordinator restored it.
 - **Cause:** Every newer view was believed, at any time.
 - **Fix:** No view replaces a store that most mergers have accepted. Only a merger's view can remove a block. While most mergers are away, any ingest, merger or edge can
-  still supply nodes and channels, and a merger's key can still remove blocks, because views are not signed.
+  still supply nodes and channels, and a merger's key can still remove blocks, unless [views are signed](bug-stolen-node-key.md).
 - **Cost:** An `allow` that reached no merger is lost in a restore.
-- **Test:** `RestoreTest.ViewOfAnEdgeUndoesNoRevocation`.
+- **Test:** `UnsignedRestoreTest.ViewOfAnEdgeUndoesNoRevocation`.

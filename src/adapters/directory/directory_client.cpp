@@ -7,6 +7,7 @@
 #include "adapters/directory/config_sources.h"
 #include "adapters/directory/control_link.h"
 #include "adapters/directory/directory_view.h"
+#include "adapters/directory/recent_activity.h"
 
 namespace tracksplit {
 namespace {
@@ -70,7 +71,10 @@ class DirectoryClient::Impl {
       send(ReportLoad{load});
     });
     activity_timer_.emplace(runtime_, activity_report_interval, [this] {
-      if (is_registered_ && handlers_.measure_activity) send(handlers_.measure_activity());
+      if (!is_registered_ || !handlers_.measure_activity) return;
+      ReportActivity report = handlers_.measure_activity();
+      recent_activity_.add_report(report, runtime_.now());
+      send(report);
     });
     for (const std::string& address : options_.coordinator_addresses) runtime_.prefetch_address(address);
     next_coordinator_index_ = runtime_.generate_random();
@@ -358,6 +362,7 @@ class DirectoryClient::Impl {
     cache_.discard_loaded_view();
     for (const auto& [channel, report] : reports_) send(ReportChannel{report});
     for (const auto& [serial, open] : opens_) send(open.message);
+    for (const RepeatActivity& message : recent_activity_.repeat_reports(runtime_.now())) send(message);
   }
 
   bool is_acceptable(ViewVersion version) const {
@@ -427,6 +432,7 @@ class DirectoryClient::Impl {
 
   std::map<ChannelId, ChannelConfig> pending_configs_;
   std::map<ChannelId, ChannelReport> reports_;
+  RecentActivity recent_activity_;
   /// By serial, which is also the order of their deadlines.
   std::map<uint64_t, PendingOpen> opens_;
   uint64_t last_open_serial_ = 0;

@@ -19,6 +19,7 @@ std::vector<Id> list_absent_ids(const std::map<Id, Entry>& current, const std::v
 
 ViewChanges DirectoryView::apply_update(DirectoryUpdate update) {
   version_ = update.version;
+  signature_ = std::move(update.signature);
   next_channel_id_ = update.next_channel_id;
   if (update.is_snapshot) {
     update.removed_nodes = list_absent_ids(nodes_, update.nodes);
@@ -54,7 +55,8 @@ ViewChanges DirectoryView::apply_update(DirectoryUpdate update) {
 }
 
 DirectoryUpdate DirectoryView::make_snapshot() const {
-  DirectoryUpdate snapshot{.version = version_, .next_channel_id = next_channel_id_, .is_snapshot = true};
+  DirectoryUpdate snapshot{
+      .version = version_, .next_channel_id = next_channel_id_, .is_snapshot = true, .signature = signature_};
   for (const auto& [id, node] : nodes_) snapshot.nodes.push_back(node);
   for (const auto& [id, channel] : channels_) snapshot.channels.push_back(channel);
   for (const auto& [id, channel] : hidden_channels_) snapshot.channels.push_back(channel);

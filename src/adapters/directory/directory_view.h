@@ -47,6 +47,7 @@ class DirectoryView {
   void put_hidden_channel(ChannelEntry channel);
 
   ViewVersion version_;
+  std::string signature_;
   ChannelId next_channel_id_{1};
   std::map<NodeId, NodeEntry> nodes_;
   std::map<ChannelId, ChannelEntry> channels_;

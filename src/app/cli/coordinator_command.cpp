@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include <absl/strings/strip.h>
 
 #include "adapters/etcd/etcd_member.h"
@@ -57,6 +59,18 @@ std::vector<EtcdEndpoint> parse_etcd_endpoints(const CoordinatorFlags& flags) {
   return endpoints;
 }
 
+/// Of all nodes, only coordinators have the admin key, and it outlasts their disks and certificates.
+std::optional<std::string> load_view_key(const std::optional<TlsFiles>& node_files) {
+  if (!node_files) return "";
+  try {
+    return Credentials(node_files->certificate.parent_path()).load_token_key("admin").secret;
+  } catch (const std::exception& error) {
+    spdlog::warn("the directory is not signed, so a restore cannot verify it: cause={:?}",
+                 std::string_view(error.what()));
+    return std::nullopt;
+  }
+}
+
 /// The credentials of version 0.1.0 have only the node's certificate.
 std::optional<TlsFiles> find_member_tls_files(const std::optional<TlsFiles>& node_files) {
   if (!node_files) return std::nullopt;
@@ -101,7 +115,8 @@ void run_coordinator(const CoordinatorFlags& flags) {
                            .node_id = runner.get_node_id(),
                            .get_store_status = [&member] { return member ? member->get_status() : "null"; },
                            .admin_address = get_advertised_admin_address(flags),
-                           .monitor = monitor});
+                           .monitor = monitor,
+                           .load_view_key = std::bind_front(load_view_key, runner.get_tls_files())});
   EtcdMemberOptions member_options = flags.etcd;
   member_options.node = runner.get_node_options();
   member_options.directory = runner.get_data_directory();

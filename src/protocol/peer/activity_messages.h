@@ -108,6 +108,16 @@ struct ReportActivity {
   std::vector<PublisherRefusal> refusals;
   /// Edges only.
   std::vector<EndedAudience> ended_audiences;
+  /// Counts this process's reports with moves or refusals; zero in other reports.
+  uint64_t serial = 0;
+};
+
+/// Follows a registration, for each recent ReportActivity that the previous coordinator may not have stored.
+struct RepeatActivity {
+  static constexpr MessageType type = 233;
+  uint64_t serial = 0;
+  std::vector<TrackMove> moves;
+  std::vector<PublisherRefusal> refusals;
 };
 
 }  // namespace tracksplit

@@ -53,6 +53,7 @@ struct RedirectNode {
 
 struct DirectoryUpdate {
   static constexpr MessageType type = 202;
+  static constexpr size_t base_field_count = 9;
   ViewVersion version;
   /// Every lower id that is not in the directory has been removed.
   ChannelId next_channel_id{1};
@@ -64,6 +65,9 @@ struct DirectoryUpdate {
   std::vector<ChannelId> removed_channels;
   std::vector<AccessBlock> blocks;
   std::vector<AccessBlock> removed_blocks;
+  /// Of the whole directory of `version`, without configurations. Only coordinators can check it. May be
+  /// empty.
+  std::string signature;
 };
 
 /// A DirectoryUpdate without channel configurations, encoded once for all of its recipients.

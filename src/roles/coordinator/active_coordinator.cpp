@@ -9,7 +9,6 @@
 #include "roles/coordinator/channels/access_control.h"
 #include "roles/coordinator/channels/quorum_loss.h"
 #include "roles/coordinator/channels/timeline_handover.h"
-#include "roles/coordinator/metadata/stored_directory.h"
 #include "roles/coordinator/metadata/unverified_edits.h"
 #include "roles/coordinator/nodes/node_health.h"
 #include "roles/coordinator/placement/connectivity.h"
@@ -19,7 +18,7 @@ namespace tracksplit {
 namespace {
 
 constexpr size_t max_batch_entry_count = 512;
-static_assert(max_batch_entry_count + ClusterMonitor::max_write_count < max_transaction_write_count);
+static_assert(max_batch_entry_count + ClusterMonitor::max_write_count + 1 < max_transaction_write_count);
 /// One commit advances the time by at most this much. A longer stall of the event loop is an outage.
 constexpr Duration max_commit_gap = control_timing.heartbeat_interval * 7 / 2;
 /// A node that falls this far behind the directory reconnects, and gets a snapshot.
@@ -64,7 +63,7 @@ AdminReply set_priority(ClusterState& state, const std::string& name, int16_t pr
 ActiveCoordinator::ActiveCoordinator(Runtime& runtime, LinkPool& links, const ClusterPolicy& policy,
                                      CoordinatorCounters& counters, const DirectoryUpdate& stored_snapshot,
                                      const MonitorOptions& monitor_options,
-                                     const std::vector<StoreWrite>& stored_entries)
+                                     const std::vector<StoreWrite>& stored_entries, ViewSigner signer)
     : runtime_(runtime),
       links_(links),
       counters_(counters),
@@ -73,9 +72,10 @@ ActiveCoordinator::ActiveCoordinator(Runtime& runtime, LinkPool& links, const Cl
       registry_(state_),
       lifecycle_(std::in_place, state_, counters),
       mover_(state_, counters),
-      publisher_(links, stored_snapshot),
+      publisher_(links, stored_snapshot, std::move(signer)),
       is_serving_(stored_snapshot.version.cluster_id != 0),
       base_version_(stored_snapshot.version),
+      stored_verification_(decode_verification_record(stored_entries)),
       last_commit_time_(runtime.now()),
       last_commit_observed_time_(runtime.get_observed_time()) {
   if (!is_serving_) base_version_.cluster_id = generate_nonzero_random(runtime);
@@ -123,7 +123,11 @@ void ActiveCoordinator::record_merger_contact(const RegisterNode& registration) 
   // A later registration may have its view from this coordinator.
   if (!contacted_mergers_.insert(registration.node.id).second) return;
   has_running_merger_ |= registration.has_configs;
-  if (registration.version.cluster_id == 0 && !was_store_verified_)
+  // An earlier coordinator may have sent it this store's view, and failed before it committed the entry.
+  const ViewVersion committed = get_committed_view().get_version();
+  const bool has_just_joined =
+      registration.version == committed && state_.get_view().find_node(registration.node.id) == nullptr;
+  if ((registration.version.cluster_id == 0 || has_just_joined) && !was_store_verified_)
     empty_mergers_.insert(registration.node.id);
   // If every merger has restarted, nothing shows whether the store is a backup that lacks the latest
   // channels.
@@ -134,6 +138,17 @@ void ActiveCoordinator::record_merger_contact(const RegisterNode& registration) 
 bool ActiveCoordinator::is_store_verified() const {
   return registry_.has_merger_majority() &&
          (registry_.count_mergers(empty_mergers_) == 0 || registry_.has_merger_majority(empty_mergers_));
+}
+
+void ActiveCoordinator::record_verification() {
+  remove_unverified_edits(state_);
+  was_store_verified_ = true;
+  empty_mergers_.clear();
+  // A node of another release may drop the signature, or fields that it covers.
+  const bool keeps_signatures = std::ranges::all_of(state_.get_view().get_nodes(), [](const auto& item) {
+    return item.second.protocol_version == peer_protocol_version || item.second.state == NodeState::lost;
+  });
+  required_key_id_ = keeps_signatures ? publisher_.get_signer().get_key_id() : "";
 }
 
 bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registration) {
@@ -159,7 +174,10 @@ bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registrati
       (is_same_cluster ? !is_verified : check_foreign_node(registration))) {
     // A coordinator that has lost the leadership also gets here. It cannot commit, so state_.now() does not
     // advance and the recovery never completes.
-    recovery_.emplace(seen.cluster_id, state_.now());
+    const ViewSigner& signer = publisher_.get_signer();
+    recovery_.emplace(
+        seen.cluster_id, state_.now(), signer,
+        is_same_cluster && !required_key_id_.empty() && required_key_id_ == signer.get_key_id());
   }
   if (recovery_ && recovery_->get_cluster_id() == seen.cluster_id) {
     if (!can_contribute || recovery_->has_view_from(registration.node.id)) {
@@ -234,7 +252,7 @@ void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
   const auto subscriber = publisher_.get_subscribers().find(link_id);
   if (subscriber == publisher_.get_subscribers().end()) return;
   const NodeId node = subscriber->second.node;
-  dispatch_frame<OpenChannel, ReportChannel, ReportTimelineEnd, ReportLoad, ReportActivity>(
+  dispatch_frame<OpenChannel, ReportChannel, ReportTimelineEnd, ReportLoad, ReportActivity, RepeatActivity>(
       frame, [&](const auto& message) { handle_message(link_id, node, message); });
 }
 
@@ -437,7 +455,7 @@ std::vector<StoreWrite> ActiveCoordinator::take_writes() {
   if (!has_changes()) {
     // During a recovery, the changes that these replies confirm are not committed.
     if (!recovery_) committing_admin_replies_ = std::exchange(admin_replies_, {});
-    return monitor_.add_writes({});
+    return complete_writes({});
   }
   DirectoryUpdate& update =
       update_in_flight_.emplace(state_.take_changes(max_batch_entry_count, max_batch_size));
@@ -450,7 +468,14 @@ std::vector<StoreWrite> ActiveCoordinator::take_writes() {
   const uint64_t number = committed.cluster_id == base_version_.cluster_id ? committed.number : 0;
   update.version = {base_version_.cluster_id,
                     compute_next_version(std::max(number, min_number), is_store_verified())};
-  return monitor_.add_writes(encode_store_writes(update));
+  return complete_writes(encode_store_writes(update));
+}
+
+std::vector<StoreWrite> ActiveCoordinator::complete_writes(std::vector<StoreWrite> writes) {
+  const VerificationRecord verification{required_key_id_, {empty_mergers_.begin(), empty_mergers_.end()}};
+  if (std::exchange(stored_verification_, verification) != verification)
+    writes.push_back(encode_verification_record(verification));
+  return monitor_.add_writes(std::move(writes));
 }
 
 void ActiveCoordinator::handle_commit() {
@@ -493,11 +518,7 @@ void ActiveCoordinator::advance_time() {
   for (const LinkId link : dropped_links) disconnect_link(link);
   update_suspicions();
   registry_.check_timeouts();
-  if (is_store_verified()) {
-    remove_unverified_edits(state_);
-    was_store_verified_ = true;
-    empty_mergers_.clear();
-  }
+  if (is_store_verified()) record_verification();
   update_avoided_nodes(state_);
   monitor_.check_cluster();
   lifecycle_->check_timeouts(!registry_.is_in_grace_period());
@@ -514,7 +535,7 @@ void ActiveCoordinator::free_disk_space() {
 
 void ActiveCoordinator::complete_recovery() {
   const std::optional<DirectoryUpdate> snapshot = recovery_->take_snapshot();
-  const bool has_merger_view = recovery_->has_merger_view();
+  const bool has_trusted_view = recovery_->has_trusted_view();
   recovery_.reset();
   registry_.start_grace_period();
   if (!snapshot) return;
@@ -523,8 +544,11 @@ void ActiveCoordinator::complete_recovery() {
   admin_replies_.clear();
   const bool is_same_cluster = snapshot->version.cluster_id == base_version_.cluster_id;
   const std::vector<ChannelEntry> edited_entries = list_edited_entries(state_, snapshot->blocks);
-  state_.restore_snapshot(*snapshot, !is_same_cluster || !has_merger_view);
-  if (!is_same_cluster) state_.set_blocked(make_superseded_cluster_block(base_version_.cluster_id), true);
+  state_.restore_snapshot(*snapshot, !is_same_cluster || !has_trusted_view);
+  if (!is_same_cluster) {
+    state_.set_blocked(make_superseded_cluster_block(base_version_.cluster_id), true);
+    required_key_id_.clear();
+  }
   stop_blocked_channels(state_);
   if (!has_running_merger_) state_.skip_channel_ids(monitor_.get_unix_time());
   missing_configs_ = MissingConfigs(state_);

@@ -7,6 +7,7 @@
 #include "roles/coordinator/metadata/directory_publisher.h"
 #include "roles/coordinator/metadata/directory_recovery.h"
 #include "roles/coordinator/metadata/missing_configs.h"
+#include "roles/coordinator/metadata/stored_directory.h"
 #include "roles/coordinator/monitoring/cluster_monitor.h"
 #include "roles/coordinator/nodes/node_registry.h"
 #include "roles/coordinator/placement/replica_mover.h"
@@ -19,7 +20,8 @@ class ActiveCoordinator {
  public:
   ActiveCoordinator(Runtime& runtime, LinkPool& links, const ClusterPolicy& policy,
                     CoordinatorCounters& counters, const DirectoryUpdate& stored_snapshot,
-                    const MonitorOptions& monitor_options, const std::vector<StoreWrite>& stored_entries);
+                    const MonitorOptions& monitor_options, const std::vector<StoreWrite>& stored_entries,
+                    ViewSigner signer);
   /// Closes the links of all nodes, which then look for the next leader.
   ~ActiveCoordinator();
   ActiveCoordinator(const ActiveCoordinator&) = delete;
@@ -46,6 +48,9 @@ class ActiveCoordinator {
   void record_merger_contact(const RegisterNode& registration);
   /// Most mergers have accepted the store, and so have most of those that could know a newer one.
   bool is_store_verified() const;
+  void record_verification();
+  /// Adds the writes that accompany those of the directory.
+  std::vector<StoreWrite> complete_writes(std::vector<StoreWrite> writes);
   /// Returns false if the node has seen a directory that this coordinator's store does not hold.
   bool check_version(Link& link, const RegisterNode& registration);
   /// Returns whether this store must yield to the cluster of a node that has a view of another one.
@@ -60,6 +65,9 @@ class ActiveCoordinator {
   void handle_message(LinkId link, NodeId node, const ReportTimelineEnd& message);
   void handle_message(LinkId link, NodeId node, const ReportLoad& message);
   void handle_message(LinkId /*link*/, NodeId node, const ReportActivity& message) {
+    monitor_.add_report(node, message);
+  }
+  void handle_message(LinkId /*link*/, NodeId node, const RepeatActivity& message) {
     monitor_.add_report(node, message);
   }
   /// Returns false, and sends nothing, while the channel of `reply` is not committed as live, with its latest
@@ -98,8 +106,11 @@ class ActiveCoordinator {
   /// The mergers that have tried to register, and whether one of them has run since an earlier coordinator.
   std::set<NodeId> contacted_mergers_;
   bool has_running_merger_ = false;
-  /// Those that came with empty disks before the store was first verified, and so would accept any store.
-  std::set<NodeId> empty_mergers_;
+  VerificationRecord stored_verification_;
+  /// The current values of that record.
+  std::string required_key_id_ = stored_verification_.key_id;
+  std::set<NodeId> empty_mergers_{stored_verification_.empty_mergers.begin(),
+                                  stored_verification_.empty_mergers.end()};
   bool was_store_verified_ = false;
   std::optional<DirectoryUpdate> update_in_flight_;
   bool is_complete_update_in_flight_ = false;

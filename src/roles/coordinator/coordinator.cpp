@@ -76,7 +76,7 @@ class Coordinator::Impl {
   void activate_coordinator(const std::vector<StoreWrite>& entries) {
     ++counters_.election_count;
     active_.emplace(runtime_, links_, options_.policy, counters_, decode_store_entries(entries),
-                    options_.monitor, entries);
+                    options_.monitor, entries, ViewSigner(options_.load_view_key()));
     active_->get_state().record_event(
         ClusterEvent{.type = event_types::coordinator_elected,
                      .node = options_.node.name,

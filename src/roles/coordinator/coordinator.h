@@ -20,6 +20,8 @@ struct CoordinatorOptions {
   /// The advertised "host:port" of the admin API, or empty.
   std::string admin_address;
   MonitorOptions monitor;
+  /// Called at each election; see ViewSigner. The default key is public, for nodes that trust each other.
+  std::function<std::optional<std::string>()> load_view_key = [] { return ""; };
 };
 
 /// One of the coordinators. The one that holds the store's leader record admits channels, places replicas and

@@ -37,10 +37,12 @@ void ControlPlaneTest::start_coordinator(TestCoordinator& node) {
       node.host.post(std::bind_front(on_done, receive_events_(page)));
     };
   }
-  node.coordinator = std::make_unique<Coordinator>(
-      node.host, *node.store,
-      CoordinatorOptions{
-          .node = {.name = name, .listen_address = name + ":1"}, .policy = policy_, .monitor = monitor});
+  node.coordinator =
+      std::make_unique<Coordinator>(node.host, *node.store,
+                                    CoordinatorOptions{.node = {.name = name, .listen_address = name + ":1"},
+                                                       .policy = policy_,
+                                                       .monitor = monitor,
+                                                       .load_view_key = [this] { return view_key_; }});
 }
 
 void ControlPlaneTest::kill_coordinator(TestCoordinator& node) {

@@ -6,7 +6,8 @@
 namespace tracksplit {
 namespace {
 
-Bytes encode_without_configs(DirectoryUpdate update) {
+Bytes encode_without_configs(DirectoryUpdate update, const std::string& signature) {
+  update.signature = signature;
   for (ChannelEntry& channel : update.channels) channel.config.reset();
   return encode_to_bytes(update);
 }
@@ -26,8 +27,9 @@ bool is_needed_by_processor(NodeId processor, const NodeEntry& node) {
 
 }  // namespace
 
-DirectoryPublisher::DirectoryPublisher(LinkPool& links, DirectoryUpdate snapshot)
-    : links_(links), changes_(Changes{snapshot.version}) {
+DirectoryPublisher::DirectoryPublisher(LinkPool& links, DirectoryUpdate snapshot, ViewSigner signer)
+    : links_(links), signer_(std::move(signer)), changes_(Changes{snapshot.version}) {
+  signature_ = signer_.sign_update(snapshot, {snapshot.blocks.begin(), snapshot.blocks.end()});
   view_.apply_update(std::move(snapshot));
 }
 
@@ -48,10 +50,11 @@ void DirectoryPublisher::add_subscriber(Link& link, const RegisterNode& registra
   if (registration.has_configs && changes_ && registration.version == changes_->base_version) {
     DirectoryUpdate update = make_update(*changes_);
     std::ranges::for_each(update.channels, send_config);
-    return link.send(EncodedDirectoryUpdate{{encode_without_configs(std::move(update))}});
+    return link.send(EncodedDirectoryUpdate{{encode_without_configs(std::move(update), signature_)}});
   }
   for (const auto& [id, channel] : view_.get_channels()) send_config(channel);
-  if (encoded_snapshot_.empty()) encoded_snapshot_ = encode_without_configs(view_.make_snapshot());
+  if (encoded_snapshot_.empty())
+    encoded_snapshot_ = encode_without_configs(view_.make_snapshot(), signature_);
   link.send(EncodedDirectoryUpdate{{encoded_snapshot_}});
 }
 
@@ -70,8 +73,9 @@ void DirectoryPublisher::publish(const DirectoryUpdate& update) {
   }
   record_changes(update);
   view_.apply_update(update);
+  signature_ = signer_.sign_update(update, view_.get_blocks());
   encoded_snapshot_ = {};
-  const EncodedDirectoryUpdate encoded{{encode_without_configs(update)}};
+  const EncodedDirectoryUpdate encoded{{encode_without_configs(update, signature_)}};
   for (const auto& [link_id, subscriber] : subscribers_) {
     Link* link = links_.find(link_id);
     if (link == nullptr) continue;

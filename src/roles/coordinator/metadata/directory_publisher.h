@@ -4,6 +4,7 @@
 
 #include "adapters/directory/directory_view.h"
 #include "adapters/links/link_pool.h"
+#include "roles/coordinator/metadata/view_signer.h"
 
 namespace tracksplit {
 
@@ -15,9 +16,10 @@ class DirectoryPublisher {
     Role role = Role::coordinator;
   };
 
-  DirectoryPublisher(LinkPool& links, DirectoryUpdate snapshot);
+  DirectoryPublisher(LinkPool& links, DirectoryUpdate snapshot, ViewSigner signer);
 
   const DirectoryView& get_view() const { return view_; }
+  const ViewSigner& get_signer() const { return signer_; }
   const std::map<LinkId, Subscriber>& get_subscribers() const { return subscribers_; }
 
   /// Sends the current view, and every later update.
@@ -41,6 +43,8 @@ class DirectoryPublisher {
 
   LinkPool& links_;
   DirectoryView view_;
+  ViewSigner signer_;
+  std::string signature_;
   /// The encoded snapshot of `view_`, or empty until a subscriber needs it.
   Bytes encoded_snapshot_;
   /// Spares every node a snapshot after a failover. Dropped once it saves nothing.

@@ -5,6 +5,7 @@
 #include "adapters/directory/control_link.h"
 #include "roles/coordinator/cluster_state.h"
 #include "roles/coordinator/metadata/unverified_edits.h"
+#include "roles/coordinator/metadata/view_signer.h"
 
 namespace tracksplit {
 namespace {
@@ -22,15 +23,19 @@ AccessBlock make_superseded_cluster_block(uint64_t cluster_id) {
   return {BlockKind::superseded_cluster, std::to_string(cluster_id)};
 }
 
-DirectoryRecovery::DirectoryRecovery(uint64_t cluster_id, Instant now)
-    : cluster_id_(cluster_id), deadline_(now + collection_time) {}
+DirectoryRecovery::DirectoryRecovery(uint64_t cluster_id, Instant now, const ViewSigner& signer,
+                                     bool requires_signature)
+    : cluster_id_(cluster_id),
+      deadline_(now + collection_time),
+      signer_(signer),
+      requires_signature_(requires_signature) {}
 
 bool DirectoryRecovery::is_complete(Instant now, bool is_view_pending) const {
   return now >= deadline_ + (is_view_pending ? view_transfer_timeout : 0us);
 }
 
 bool DirectoryRecovery::awaits_merger_view(const ClusterState& state) {
-  if (!newest_ || has_merger_view() || state.now() >= deadline_ + state.get_policy().lost_timeout)
+  if (!newest_ || has_trusted_view() || state.now() >= deadline_ + state.get_policy().lost_timeout)
     return false;
   if (has_disputed_block_) return true;
   const std::set<AccessBlock>& stored_blocks = state.get_view().get_blocks();
@@ -56,11 +61,16 @@ void DirectoryRecovery::add_view(const NodeEntry& node, DirectoryUpdate snapshot
       snapshot.version.number > max_reported_version)
     return;
   contributors_.insert(node.id);
-  if (node.role == Role::merger && snapshot.version.number > merger_version_) {
+  const bool is_signed = signer_.has_valid_signature(snapshot);
+  if (requires_signature_ && !is_signed) {
+    return spdlog::warn("ignored a directory without a valid signature: node={:?} version={}", node.name,
+                        snapshot.version.number);
+  }
+  if ((is_signed || node.role == Role::merger) && snapshot.version.number > trusted_version_) {
     // The other mergers are probably returning too, perhaps with newer views.
-    if (has_disputed_block_ && !has_merger_view()) deadline_ = now + collection_time;
-    merger_version_ = snapshot.version.number;
-    merger_blocks_ = snapshot.blocks;
+    if (has_disputed_block_ && !has_trusted_view()) deadline_ = now + collection_time;
+    trusted_version_ = snapshot.version.number;
+    trusted_blocks_ = snapshot.blocks;
   }
   configs_.take_copies(snapshot);
   if (!newest_ || snapshot.version.number > newest_->version.number) newest_ = std::move(snapshot);
@@ -69,10 +79,10 @@ void DirectoryRecovery::add_view(const NodeEntry& node, DirectoryUpdate snapshot
 std::optional<DirectoryUpdate> DirectoryRecovery::take_snapshot() {
   if (!newest_) return std::nullopt;
   for (ChannelEntry& channel : newest_->channels) configs_.update_entry(channel);
-  // An epoch makes the restore drop blocks, so only a merger's counts.
+  // An epoch makes the restore drop blocks, so only that of a trusted view counts.
   std::erase_if(newest_->blocks,
                 [](const AccessBlock& block) { return block.kind == BlockKind::edit_epoch; });
-  newest_->blocks.insert(newest_->blocks.end(), merger_blocks_.begin(), merger_blocks_.end());
+  newest_->blocks.insert(newest_->blocks.end(), trusted_blocks_.begin(), trusted_blocks_.end());
   return std::exchange(newest_, std::nullopt);
 }
 

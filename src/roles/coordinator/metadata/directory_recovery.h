@@ -9,6 +9,7 @@
 namespace tracksplit {
 
 class ClusterState;
+class ViewSigner;
 
 /// No cluster reaches this version number, and the next ones do not overflow.
 inline constexpr uint64_t max_reported_version = uint64_t{1} << 62;
@@ -24,32 +25,36 @@ AccessBlock make_superseded_cluster_block(uint64_t cluster_id);
 /// back. Publishing the store's own, older directory would reuse channel ids and drop live channels.
 class DirectoryRecovery {
  public:
-  DirectoryRecovery(uint64_t cluster_id, Instant now);
+  /// With `requires_signature`, it ignores the views that `signer`, which must outlive it, has not signed.
+  DirectoryRecovery(uint64_t cluster_id, Instant now, const ViewSigner& signer, bool requires_signature);
 
   uint64_t get_cluster_id() const { return cluster_id_; }
   bool has_view_from(NodeId node) const { return contributors_.contains(node); }
   void add_config(ChannelConfigNotice notice);
   void add_view(const NodeEntry& node, DirectoryUpdate snapshot, Instant now);
-  bool has_merger_view() const { return merger_version_ != 0; }
+  /// A view is trusted if it has a valid signature, or comes from a merger.
+  bool has_trusted_view() const { return trusted_version_ != 0; }
 
   /// Every running node has had the time to send its view.
   bool is_complete(Instant now, bool is_view_pending) const;
-  /// The views lack a block of `state`, and only a merger's view can lift it. That view is awaited for at
+  /// The views lack a block of `state`, and only a trusted view can lift it. A merger's is awaited for at
   /// most the lost timeout.
   bool awaits_merger_view(const ClusterState& state);
   /// Returns the newest view, with the newest configuration of each channel; empty if no node sent a view.
-  /// It also has the blocks of the newest view of a merger, so that the key of an ingest or an edge, which
+  /// It also has the blocks of the newest trusted view, so that the key of an ingest or an edge, which
   /// face the internet, cannot undo a stop or a revocation.
   std::optional<DirectoryUpdate> take_snapshot();
 
  private:
   uint64_t cluster_id_;
   Instant deadline_;
+  const ViewSigner& signer_;
+  bool requires_signature_;
   std::set<NodeId> contributors_;
   std::optional<DirectoryUpdate> newest_;
-  /// Of the newest view of a merger.
-  uint64_t merger_version_ = 0;
-  std::vector<AccessBlock> merger_blocks_;
+  /// Of the newest trusted view.
+  uint64_t trusted_version_ = 0;
+  std::vector<AccessBlock> trusted_blocks_;
   bool has_disputed_block_ = false;
   ConfigCopies configs_;
 };

@@ -8,6 +8,7 @@ namespace tracksplit {
 namespace {
 
 constexpr std::string_view cluster_key = "cluster";
+constexpr std::string_view verification_key = "verification";
 constexpr std::string_view node_prefix = "node/";
 constexpr std::string_view channel_prefix = "channel/";
 constexpr std::string_view block_prefix = "block/";
@@ -27,6 +28,15 @@ std::string make_key(const AccessBlock& block) {
 }
 
 }  // namespace
+
+StoreWrite encode_verification_record(const VerificationRecord& record) {
+  return {std::string(verification_key), encode_value(record)};
+}
+
+VerificationRecord decode_verification_record(const std::vector<StoreWrite>& entries) {
+  const auto entry = std::ranges::find(entries, verification_key, &StoreWrite::key);
+  return entry == entries.end() ? VerificationRecord{} : decode_value<VerificationRecord>(*entry);
+}
 
 std::vector<StoreWrite> encode_store_writes(const DirectoryUpdate& update) {
   std::vector<StoreWrite> writes{

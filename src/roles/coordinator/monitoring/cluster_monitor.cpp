@@ -42,7 +42,8 @@ ClusterMonitor::ClusterMonitor(Runtime& runtime, ClusterState& state, const Moni
       state_(state),
       get_unix_time_(options.get_unix_time),
       log_(stored_entries),
-      channels_(state, stored_entries) {
+      channels_(state, stored_entries),
+      serials_(state, stored_entries) {
   if (options.send_events) webhook_.emplace(runtime, log_, options.send_events, stored_entries);
   state.on_event = [this](ClusterEvent event) {
     if (event.time == 0us) event.time = get_unix_time();
@@ -56,6 +57,11 @@ Duration ClusterMonitor::get_unix_time() const {
 
 void ClusterMonitor::add_report(NodeId node, const ReportActivity& report) {
   channels_.add_report(node, report, runtime_.get_observed_time());
+  add_report(node, RepeatActivity{report.serial, report.moves, report.refusals});
+}
+
+void ClusterMonitor::add_report(NodeId node, const RepeatActivity& report) {
+  if (!serials_.record_serial(node, report.serial)) return;
   for (const TrackMove& move : report.moves) moves_.add_move(move, get_unix_time() - move.age);
   for (const PublisherRefusal& refusal : report.refusals) {
     if (to_integer(refusal.cause) >= std::size(refusal_texts)) continue;
@@ -99,6 +105,7 @@ std::vector<StoreWrite> ClusterMonitor::add_writes(std::vector<StoreWrite> write
   std::ranges::move(moves_.list_pending_events(), std::back_inserter(pending_events));
   log_.take_writes(writes, std::move(pending_events));
   channels_.take_writes(writes);
+  serials_.take_writes(writes);
   if (webhook_) webhook_->take_writes(writes);
   return writes;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "roles/coordinator/events/move_aggregator.h"
+#include "roles/coordinator/events/report_serials.h"
 #include "roles/coordinator/events/webhook_delivery.h"
 #include "roles/coordinator/monitoring/channel_monitor.h"
 
@@ -17,7 +18,7 @@ struct MonitorOptions {
 /// delivery. Nothing here influences admission or placement.
 class ClusterMonitor {
  public:
-  static constexpr size_t max_write_count = EventLog::max_write_count + ChannelMonitor::max_write_count + 1;
+  static constexpr size_t max_write_count = EventLog::max_write_count + ChannelMonitor::max_write_count + 2;
 
   /// Receives the events of `state` from now on.
   ClusterMonitor(Runtime& runtime, ClusterState& state, const MonitorOptions& options,
@@ -26,6 +27,8 @@ class ClusterMonitor {
   ClusterMonitor& operator=(const ClusterMonitor&) = delete;
 
   void add_report(NodeId node, const ReportActivity& report);
+  /// Records the events of `report`, unless this coordinator or an earlier one has.
+  void add_report(NodeId node, const RepeatActivity& report);
   /// Ignores an error that only asks the publisher to retry.
   void record_refusal(const std::string& channel, const Error& error);
   /// Judges the channels, and records the events that are due.
@@ -49,6 +52,7 @@ class ClusterMonitor {
   std::function<Duration()> get_unix_time_;
   EventLog log_;
   ChannelMonitor channels_;
+  ReportSerials serials_;
   MoveAggregator moves_{state_};
   EventLimiter refusal_limiter_;
   std::optional<WebhookDelivery> webhook_;

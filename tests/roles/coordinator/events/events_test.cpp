@@ -285,8 +285,21 @@ TEST_F(EventsTest, ReportToACoordinatorThatHasJustFailedIsRepeated) {
   simulation_.run_for(EventLimiter::window_duration + 2s);
   std::vector<std::string> names;
   for (const ClusterEvent& event : list_events(channel_refused)) names.push_back(event.channel);
-  if (names == std::vector<std::string>{"sport"})
-    GTEST_SKIP() << "known issue: the first refusal has no event";
+  EXPECT_THAT(names, testing::ElementsAre("news", "sport"));
+}
+
+TEST_F(EventsTest, StoredReportCountsOnceAfterAFailoverAndThatOfARestartedNodeCounts) {
+  start_cluster(3);
+  ingest_->refusals = {{"news", RefusalCause::unusable_stream}};
+  simulation_.run_for(2s);
+  replace_leader();
+  simulation_.run_for(2s);
+  kill_node(*ingest_);
+  start_node(*ingest_);
+  ingest_->refusals = {{"sport", RefusalCause::unusable_stream}};
+  simulation_.run_for(EventLimiter::window_duration + 2s);
+  std::vector<std::string> names;
+  for (const ClusterEvent& event : list_events(channel_refused)) names.push_back(event.channel);
   EXPECT_THAT(names, testing::ElementsAre("news", "sport"));
 }
 

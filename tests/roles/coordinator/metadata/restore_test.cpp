@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "roles/coordinator/control_plane_fixture.h"
+#include "roles/coordinator/metadata/view_signer.h"
 
 namespace tracksplit {
 namespace {
@@ -65,6 +66,12 @@ class RestoreTest : public ControlPlaneTest {
     return get_config(view).tracks[video_track].stage.parameters;
   }
   bool is_revoked(const std::string& id) const { return get_view().is_blocked(BlockKind::credential, id); }
+};
+
+/// Only the role of its sender shows whether a view can be trusted.
+class UnsignedRestoreTest : public RestoreTest {
+ protected:
+  UnsignedRestoreTest() { view_key_.reset(); }
 };
 
 class IdleSettingsRestoreTest : public RestoreTest {
@@ -175,7 +182,7 @@ TEST_F(RestoreTest, MergersThatReturnLaterSupplyTheirConfigs) {
   set_jitter(88);
 }
 
-TEST_F(RestoreTest, MergersThatReturnLaterLiftTheStopsOfABackup) {
+TEST_F(UnsignedRestoreTest, MergersThatReturnLaterLiftTheStopsOfABackup) {
   execute_command(AdminAction::stop_channel, "channel-0");
   const MemoryStoreState backup = store_state_;
   execute_command(AdminAction::allow_channel, "channel-0");
@@ -190,7 +197,7 @@ TEST_F(RestoreTest, MergersThatReturnLaterLiftTheStopsOfABackup) {
   EXPECT_FALSE(get_view().is_blocked(BlockKind::channel, "channel-0"));
 }
 
-TEST_F(RestoreTest, RestoreKeepsTheStopsOfABackupIfNoMergerReturns) {
+TEST_F(UnsignedRestoreTest, RestoreKeepsTheStopsOfABackupIfNoMergerReturns) {
   policy_.lost_timeout = 20s;
   execute_command(AdminAction::stop_channel, "channel-0");
   const MemoryStoreState backup = store_state_;
@@ -278,6 +285,18 @@ TEST_F(RestoreTest, NodeThatReachesOnlyMergersLearnsOfARevocation) {
   execute_command(AdminAction::revoke_credential, "token");
   simulation_.run_for(2100ms);
   EXPECT_TRUE(is_revoked("token"));
+}
+
+TEST_F(RestoreTest, NodeThatIsCutOffRefusesARevokedToken) {
+  for (TestCoordinator& node : coordinators_) simulation_.get_network().partition(node.host, ingest_->host);
+  for (TestNode* merger : mergers_) simulation_.get_network().partition(merger->host, ingest_->host);
+  simulation_.run_for(5s);
+  execute_command(AdminAction::revoke_credential, "token");
+  simulation_.run_for(30s);
+  const bool is_refused = find_token_refusal({.token_id = "token"}, get_view().get_blocks()).has_value();
+  heal_partitions();
+  ASSERT_TRUE(is_revoked("token"));
+  if (!is_refused) GTEST_SKIP() << "known issue: the node has accepted the token until the partition ended";
 }
 
 TEST_F(RestoreTest, NewIdExceedsThatOfEveryStoredReplica) {
@@ -414,7 +433,7 @@ TEST_F(RestoreTest, NewNodesThatRegisterFirstJoinTheRestoredCluster) {
   EXPECT_EQ(new_edge.directory->get_channels().size(), 4);
 }
 
-TEST_F(RestoreTest, ViewOfAnEdgeUndoesNoRevocation) {
+TEST_F(UnsignedRestoreTest, ViewOfAnEdgeUndoesNoRevocation) {
   execute_command(AdminAction::revoke_credential, "token");
   ViewVersion version{get_view().get_cluster_id(), uint64_t{1} << 40};
   const NodeEntry self{.id = NodeId{99}, .role = Role::edge, .name = "wrong-edge"};
@@ -492,8 +511,7 @@ TEST_F(IdleSettingsRestoreTest, BackupDoesNotBringBackSettingsThatWereCleared) {
   EXPECT_EQ(get_entry(start_channel("idle")).config.value().request.playout_delay, 0s);
 }
 
-/// Expected failures; see tests/known_issues/README.md.
-class KnownRestoreIssueTest : public RestoreTest {
+class ViewTrustTest : public RestoreTest {
  protected:
   /// Returns a backup with a stop of "channel-0" that the running cluster has lifted.
   MemoryStoreState back_up_lifted_stop() {
@@ -541,7 +559,7 @@ class KnownRestoreIssueTest : public RestoreTest {
   bool is_stopped() const { return get_view().is_blocked(BlockKind::channel, "channel-0"); }
 };
 
-TEST_F(KnownRestoreIssueTest, LiftedStopStaysLiftedIfMostMergersHaveLostTheirDisks) {
+TEST_F(ViewTrustTest, LiftedStopStaysLiftedIfMostMergersHaveLostTheirDisks) {
   const MemoryStoreState backup = back_up_lifted_stop();
   for (TestNode* merger : mergers_) kill_node(*merger);
   replace_store(backup);
@@ -550,11 +568,11 @@ TEST_F(KnownRestoreIssueTest, LiftedStopStaysLiftedIfMostMergersHaveLostTheirDis
   simulation_.run_for(10s);
   start_remaining_mergers();
   heal_partitions();
-  if (!HasFailure() && is_stopped()) GTEST_SKIP() << "known issue: the lifted stop has returned";
+  EXPECT_FALSE(is_stopped());
   EXPECT_NO_THROW(start_channel("channel-0"));
 }
 
-TEST_F(KnownRestoreIssueTest, LiftedStopStaysLiftedIfTheMergersReturnAfterTheLostTimeout) {
+TEST_F(ViewTrustTest, LiftedStopStaysLiftedIfTheMergersReturnAfterTheLostTimeout) {
   const MemoryStoreState backup = back_up_lifted_stop();
   policy_.lost_timeout = 20s;
   for (TestNode* merger : mergers_) kill_node(*merger);
@@ -562,11 +580,11 @@ TEST_F(KnownRestoreIssueTest, LiftedStopStaysLiftedIfTheMergersReturnAfterTheLos
   simulation_.run_for(30s);
   for (TestNode* merger : mergers_) start_node(*merger);
   heal_partitions();
-  if (!HasFailure() && is_stopped()) GTEST_SKIP() << "known issue: the lifted stop has returned";
+  EXPECT_FALSE(is_stopped());
   EXPECT_NO_THROW(start_channel("channel-0"));
 }
 
-TEST_F(KnownRestoreIssueTest, FailoverDoesNotLetMergersWithEmptyDisksVerifyABackup) {
+TEST_F(ViewTrustTest, FailoverDoesNotLetMergersWithEmptyDisksVerifyABackup) {
   execute_command(AdminAction::revoke_credential, "before");
   const MemoryStoreState backup = store_state_;
   execute_command(AdminAction::revoke_credential, "after");
@@ -583,26 +601,69 @@ TEST_F(KnownRestoreIssueTest, FailoverDoesNotLetMergersWithEmptyDisksVerifyABack
   start_node(*ingest_);
   heal_partitions();
   ASSERT_TRUE(is_revoked("before"));
-  if (!HasFailure() && !is_revoked("after")) GTEST_SKIP() << "known issue: the backup is kept";
+  EXPECT_TRUE(is_revoked("after"));
   EXPECT_EQ(get_view().get_channels().size(), 4);
 }
 
-TEST_F(KnownRestoreIssueTest, ForgedViewOfAMergerUndoesNoRevocation) {
+TEST_F(ViewTrustTest, ForgedViewOfAMergerUndoesNoRevocation) {
   execute_command(AdminAction::revoke_credential, "token");
   // A coordinator keeps the blocks that it has added itself.
   restart_coordinators();
   ASSERT_TRUE(is_revoked("token"));
   offer_forged_view(Role::merger, {});
-  if (!HasFailure() && !is_revoked("token")) GTEST_SKIP() << "known issue: the revocation is undone";
+  EXPECT_TRUE(is_revoked("token"));
   EXPECT_EQ(get_view().get_channels().size(), 4);
 }
 
-TEST_F(KnownRestoreIssueTest, ForgedViewOfAnEdgeAddsNoNode) {
+TEST_F(ViewTrustTest, ForgedViewOfAnEdgeAddsNoNode) {
   const NodeEntry forged_node{.id = NodeId{98}, .role = Role::edge, .name = "forged"};
   offer_forged_view(Role::edge, {.nodes = {forged_node}});
-  if (!HasFailure() && get_view().find_node(forged_node.id) != nullptr)
-    GTEST_SKIP() << "known issue: the directory has the forged node";
+  EXPECT_EQ(get_view().find_node(forged_node.id), nullptr);
   EXPECT_EQ(get_view().get_channels().size(), 4);
+}
+
+TEST_F(RestoreTest, BackupIsRepairedAfterTheKeyHasChanged) {
+  for (const bool is_key_in_use : {true, false}) {
+    const MemoryStoreState backup = store_state_;
+    view_key_ = view_key_.value() + "-new";
+    if (is_key_in_use) restart_coordinators();
+    const std::string token = fmt::format("token-{}", is_key_in_use);
+    execute_command(AdminAction::revoke_credential, token);
+    partition_nodes_from_coordinators();
+    replace_store(backup);
+    simulation_.run_for(5s);
+    replace_store(store_state_);
+    heal_partitions();
+    EXPECT_TRUE(is_revoked(token));
+  }
+}
+
+TEST(ViewSignerTest, SignatureCoversEverythingButConfigs) {
+  DirectoryUpdate snapshot{.version = {1, 2},
+                           .is_snapshot = true,
+                           .nodes = {{.id = NodeId{1}}},
+                           .channels = {{.id = ChannelId{1}, .config = ChannelConfig{}}},
+                           .blocks = {{BlockKind::credential, "token"}}};
+  ViewSigner signer("key");
+  snapshot.signature = signer.sign_update(snapshot, {snapshot.blocks.front()});
+  const auto is_valid_after = [&](const auto& edit_view) {
+    DirectoryUpdate view = snapshot;
+    edit_view(view);
+    return signer.has_valid_signature(view);
+  };
+  EXPECT_TRUE(is_valid_after([](auto& view) { view.channels[0].config.reset(); }));
+  EXPECT_FALSE(is_valid_after([](auto& view) { ++view.version.number; }));
+  EXPECT_FALSE(is_valid_after([](auto& view) { view.next_channel_id = ChannelId{9}; }));
+  EXPECT_FALSE(is_valid_after([](auto& view) { view.nodes[0].peer_address = "other:1"; }));
+  EXPECT_FALSE(is_valid_after([](auto& view) { view.channels[0].is_stopped = true; }));
+  EXPECT_FALSE(is_valid_after([](auto& view) { view.blocks.clear(); }));
+  EXPECT_FALSE(is_valid_after([](auto& view) {
+    view.nodes.push_back({.id = NodeId{2}});
+    view.removed_nodes = {NodeId{2}};
+  }));
+  EXPECT_FALSE(ViewSigner("other").has_valid_signature(snapshot));
+  snapshot.signature.clear();
+  EXPECT_FALSE(ViewSigner(std::nullopt).has_valid_signature(snapshot));
 }
 
 TEST(AdoptParametersTest, OlderCopyChangesNothing) {
