@@ -24,6 +24,15 @@ constexpr Duration min_in_flight_duration = 30ms;
 /// The other queues see the same spare capacity, and the results of a unit cost their time only later.
 constexpr double increase_gain = 1.0 / 3;
 constexpr Duration max_acknowledgement_gap = default_timing.silence_timeout;
+/// The cutoff has fallen by then, unless the stream waits for a failover.
+constexpr Duration max_merger_queue_time = max_output_delay * 3 / 4;
+
+/// A merger that has lost its CPU time takes longer than the stall timeout for the units in flight. Replacing
+/// them would queue a second batch of every channel ahead of the channels that are not suspended.
+bool is_queued_at_merger(const LeaderStream& stream, const MergerLag& lag) {
+  return lag.is_overrunning && stream.get_link() != nullptr &&
+         stream.get_in_flight_time() < max_merger_queue_time;
+}
 
 bool can_send(const LeaderStream& stream) {
   return stream.has_deferred_units() && !stream.is_holding_units() &&
@@ -77,8 +86,9 @@ void SendQueue::send_units() {
   max_backlog_ = {};
   for (LeaderStream* stream : streams_) {
     // A channel without a quorum must not hold back the others.
+    if (!stream->is_stalled() || is_queued_at_merger(*stream, conditions_.lag))
+      in_flight_count += stream->count_units_in_flight();
     if (stream->is_stalled()) continue;
-    in_flight_count += stream->count_units_in_flight();
     unit_rate += stream->is_suspended() ? 0 : stream->get_unit_rate();
     max_batch_size = std::max(max_batch_size, stream->count_units_in(batch_duration));
     max_backlog_ = std::max(max_backlog_, stream->get_deferred_time());

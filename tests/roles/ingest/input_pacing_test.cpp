@@ -202,6 +202,19 @@ TEST_F(InputPacingTest, ShortDeficitIsSharedByAllChannels) {
   EXPECT_LT(get_backlog(ChannelId{channel_count}), 1s);
 }
 
+TEST_F(InputPacingTest, UnitsInFlightAtAnOverrunningMergerCountAfterTheStallTimeout) {
+  mergers[0]->announce_lag({.is_lagging = true, .is_overrunning = true});
+  run_merger(1200, 1s);
+  run_merger(0, 800ms);
+  // Some channels then have nothing in flight, and would take the share of the others after 1 s.
+  mergers[0]->process_units(mergers[0]->count_queued_units() / 2);
+  run_merger(0, 100ms);
+  const size_t queued_count = mergers[0]->count_queued_units();
+  run_merger(0, 450ms);
+  // The report of a suspension is queued like a unit.
+  EXPECT_EQ(mergers[0]->count_queued_units(), queued_count + suspension_count);
+}
+
 TEST_F(InputPacingTest, MergerThatKeepsUpDelaysNoChannel) {
   run_merger(1200, 4s);
   EXPECT_LE(get_backlog(ChannelId{channel_count}), 20ms);
