@@ -9,5 +9,5 @@
   commit is large, so latency looks like a lack of bandwidth. A first version admitted all waiting starts after one report without an estimate, and its
   repairs filled the only merger of a zone.
 - **Cost:** a merger at its limit has 30% fewer channels. The scenario admits 10, with a p99 of 22 ms. A start near the limit can wait 3 s for its refusal.
-- **Not fixed:** an idle disk has no estimate, so its first 24 starts are unchecked. CPU time is still judged by the queueing delay alone.
+- **Not fixed:** an idle disk has no estimate, so [its first starts](bug-simultaneous-starts-overload-idle-disks.md) were unchecked. CPU time is still judged by the queueing delay alone.
 - **Tests:** `DiskAdmissionTest`, `BandwidthShareTest` and `BandwidthEstimatorTest`. The first two were seen to fail without the fix.

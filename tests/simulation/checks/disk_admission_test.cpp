@@ -41,6 +41,19 @@ TEST_F(DiskAdmissionTest, ChannelsAreRefusedBeforeTheDisksAreSaturated) {
   expect_live_viewer(200ms);
 }
 
+TEST_F(DiskAdmissionTest, SimultaneousStartsDoNotOverloadIdleDisks) {
+  plan.cluster.node_counts[Role::merger] = 3;
+  plan.cluster.disk.bytes_per_second = 10'000'000;
+  for (WorkloadOptions& workload : plan.workloads) {
+    workload.request.rates.video.kbps = 2500;
+    workload.start_delay = 0s;
+  }
+  start_run();
+  run_for(5s);
+  EXPECT_GE(expect_no_suspension(), 6);
+  expect_live_viewer(1s);
+}
+
 TEST_F(DiskAdmissionTest, FullClusterRepairsTheReplicasOfAFailedMerger) {
   plan.cluster.node_counts[Role::merger] = 4;
   start_run();

@@ -7,6 +7,11 @@ namespace {
 constexpr int64_t admitted_share_percent = 70;
 /// A publisher first sends what it has buffered while it waited for its start.
 constexpr int64_t start_backlog_factor = 2;
+/// An idle disk has no estimate, so its first starts get only what a disk of 10 MB/s carries with a backlog.
+constexpr int64_t initial_window_kbps = 40'000;
+constexpr int64_t min_initial_window = 4;
+/// A disk that has no estimate under load is much faster than that load.
+constexpr int64_t unestimated_growth_factor = 5;
 
 int64_t compute_admitted_kbps(uint64_t kbps) {
   return static_cast<int64_t>(std::min<uint64_t>(kbps, UINT32_MAX)) * admitted_share_percent / 100;
@@ -43,8 +48,13 @@ int64_t compute_excess_disk_percent(const NodeStatus& merger) {
 int64_t compute_disk_start_window(const NodeStatus& merger) {
   const DiskThroughput& throughput = merger.signal.get_disk_throughput();
   const MergerUsage& usage = merger.usage;
-  if (throughput.bandwidth_kbps == 0 || usage.demand.kbps == 0) return INT64_MAX;
+  if (usage.demand.kbps == 0) return INT64_MAX;
   const int64_t mean_kbps = compute_mean_kbps(usage);
+  if (throughput.bandwidth_kbps == 0) {
+    const int64_t measured_count = usage.live_count - merger.signal.count_unmeasured_starts();
+    return std::max(
+        {initial_window_kbps / mean_kbps, min_initial_window, unestimated_growth_factor * measured_count});
+  }
   // The estimate of a lightly loaded disk may be too low, so unused reservations do not count against it.
   const int64_t used_kbps =
       is_disk_loaded(throughput) ? usage.demand.kbps : static_cast<int64_t>(throughput.write_kbps);

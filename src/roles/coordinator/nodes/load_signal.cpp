@@ -101,9 +101,13 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
   start_counts_ = {0, start_counts_[0], start_counts_[1]};
 }
 
+int64_t LoadSignal::count_unmeasured_starts() const {
+  return std::accumulate(start_counts_.begin(), start_counts_.end(), int64_t{0});
+}
+
 int64_t LoadSignal::count_allowed_starts(int64_t channel_count, int64_t disk_window) const {
   if (is_overloaded()) return 0;
-  const int64_t unmeasured_count = std::accumulate(start_counts_.begin(), start_counts_.end(), int64_t{0});
+  const int64_t unmeasured_count = count_unmeasured_starts();
   const int64_t measured_count = std::max<int64_t>(channel_count - unmeasured_count, 0);
   const double window = std::max(static_cast<double>(initial_start_count_ - measured_count),
                                  growth_factor_ * static_cast<double>(measured_count));

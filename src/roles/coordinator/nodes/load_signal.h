@@ -81,6 +81,8 @@ class LoadSignal {
   const DiskThroughput& get_disk_throughput() const { return disk_throughput_; }
   /// is_disk_loaded has held for overload_window longer than it has not.
   bool is_disk_bandwidth_confirmed() const { return disk_loaded_time_ >= overload_window; }
+  /// The starts whose load the reports do not show yet.
+  int64_t count_unmeasured_starts() const;
   /// Returns how many channels the node can get before it has measured those that it has. It may double its
   /// `channel_count` while nothing waits, and fewer the busier its event loop is. At most `disk_window` are
   /// unmeasured.
