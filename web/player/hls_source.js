@@ -171,6 +171,19 @@ export class HlsSource {
     signal.addEventListener('abort', endSearch);
   }
 
+  /** Restarts at another edge if that serves the channel. A cut-off or full edge answers probes. @param {number} attempt */
+  async #tryOtherEdge(attempt) {
+    const addresses = this.#edges.listAddresses().filter((address) => address !== this.#address);
+    if (addresses.length === 0) return;
+    const address = addresses[attempt % addresses.length];
+    const response = await fetch(makeChannelUrl(this.#settings, 'index.m3u8', address),
+      { signal: AbortSignal.timeout(POLL_TIMEOUT_MS), cache: 'no-store' }).catch(() => null);
+    if (!response?.ok || this.#loading.signal.aborted) return;
+    this.#edges.recordFailure(this.#address);
+    this.#edges.lastAddress = address;
+    this.#listener.onRestart();
+  }
+
   async #attachHls() {
     const [roundTrip] = await Promise.all([
       measureRoundTrip(makeChannelUrl(this.#settings, 'access', this.#address)),
@@ -231,6 +244,7 @@ export class HlsSource {
       const text = (await response?.text().catch(() => '')) ?? '';
       if (signal.aborted) return;
       if (!response) this.#checkEdge();
+      if (response?.status === 503) this.#tryOtherEdge(attempt);
       const playlistUrl = response?.ok && new URL(text.trim().split('\n').pop() ?? '', response.url).href;
       if (attempt > 0 && playlistUrl && !endedPlaylistUrls?.includes(playlistUrl)) return this.#listener.onRestart();
       const problem = response?.status === 403 ? getTokenProblem(text) : PROBLEMS_BY_STATUS[response?.status ?? 0] ?? 'reconnecting';

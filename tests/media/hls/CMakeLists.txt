@@ -4,7 +4,7 @@ target_sources(hls_test PRIVATE ../stages/clip.cpp)
 add_dependencies(hls_test stage_programs)
 target_compile_definitions(hls_test PRIVATE STAGE_PROGRAM_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
 
-foreach(name cache cdn silent_edge browser page_frames page_hls fallback privacy)
+foreach(name cache cdn silent_edge full_edge browser page_frames page_hls fallback privacy)
   add_test(NAME hls.playback.${name}
            COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/playback_test.py $<TARGET_FILE:tracksplit> -k test_${name})
   set_tests_properties(hls.playback.${name} PROPERTIES LABELS cluster PROCESSORS 4 TIMEOUT 600
