@@ -75,6 +75,8 @@ std::optional<HttpResponse> HttpWorker::route_request(HttpServer::RequestId id, 
   std::optional<HlsResource> resource =
       is_access_query || is_edge_query ? HlsResource{} : HlsResource::parse_request(request);
   if (!resource) return make_text_response(400, "not the URL of an HLS playlist or media file");
+  if (catalog_.get_access_rules() == nullptr)
+    return make_text_response(503, "this edge has not received the stops and revocations yet");
   if (const auto refusal = authorize_request(id, request, *resource))
     return make_text_response(403, *refusal);
   if (is_edge_query)

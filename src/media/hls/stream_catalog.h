@@ -35,6 +35,7 @@ class StreamCatalog {
   /// Returns null at max_stream_count. An entry that has not failed stays current while it is referenced.
   std::shared_ptr<Entry> get_entry(const std::string& channel_name, ChannelId incarnation, Instant now);
   void set_access_rules(AccessRules rules);
+  /// Null until they have been set.
   std::shared_ptr<const AccessRules> get_access_rules() const;
   void set_other_edges(std::vector<std::string> http_addresses);
   std::vector<std::string> get_other_edges() const;
@@ -50,7 +51,7 @@ class StreamCatalog {
   mutable std::mutex mutex_;
   /// By channel name, oldest entry first.
   std::multimap<std::string, std::shared_ptr<Entry>> entries_;
-  std::shared_ptr<const AccessRules> rules_ = std::make_shared<AccessRules>();
+  std::shared_ptr<const AccessRules> rules_;
   std::vector<std::string> other_edges_;
   PeriodicTimer expiry_timer_;
 };

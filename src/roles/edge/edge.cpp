@@ -58,7 +58,6 @@ class Edge::Impl {
                      .get_load = [this] { return get_load(); },
                      .on_block_change = [this] { handle_block_change(); },
                      .measure_activity = [this] { return measure_activity(); }});
-    publish_access_rules();
     publish_other_edges();
   }
 

@@ -248,8 +248,6 @@ def start_nginx(directory, replacements=()):
         for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
     )
     (directory / "nginx.conf").write_text(
-        "load_module /usr/lib/nginx/modules/ndk_http_module.so;\n"
-        "load_module /usr/lib/nginx/modules/ngx_http_set_misc_module.so;\n"
         f"{'user root;' if os.geteuid() == 0 else ''} daemon off; pid {directory}/nginx.pid; events {{}}\n"
         f"http {{ access_log off; {temporary_paths} include {directory}/tracksplit.conf; }}\n"
     )

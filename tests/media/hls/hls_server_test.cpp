@@ -18,6 +18,8 @@ using testing::StartsWith;
 /// An HlsServer on a scripted edge with the one channel "news", which releases bundles on demand.
 class HlsServerTest : public testing::Test {
  protected:
+  void SetUp() override { server.set_access_rules({}); }
+
   struct Viewer {
     std::unique_ptr<Connection> connection;
     std::optional<BundleIndex> next_index;
@@ -113,6 +115,18 @@ class HlsServerTest : public testing::Test {
        .max_stream_count = 3,
        .thread_count = 3}};
 };
+
+class HlsServerWithoutViewTest : public HlsServerTest {
+ protected:
+  void SetUp() override {}
+};
+
+TEST_F(HlsServerWithoutViewTest, AllowsNothingUntilItKnowsTheRevocations) {
+  for (const std::string file : {"access", "index.m3u8", "7/video/playlist.m3u8"})
+    EXPECT_THAT(fetch_url("/live/news/" + file), StartsWith("HTTP/1.1 503 "));
+  server.set_access_rules({});
+  EXPECT_THAT(fetch_url("/live/news/access"), StartsWith("HTTP/1.1 200 "));
+}
 
 TEST_F(HlsServerTest, PlaylistsCarryASessionTokenAsText) {
   EXPECT_THAT(fetch_url("/live/news/index.m3u8?token=secret"),

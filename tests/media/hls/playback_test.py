@@ -5,12 +5,15 @@ With SCREENSHOT_PATH set, the browser test saves a picture there.
 """
 
 import base64
+import contextlib
+import http.client
 import json
 import os
 import re
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -68,8 +71,6 @@ DELAY_ONE_PART_SCRIPT = """{
 NGINX_PROGRAM = shutil.which("nginx") or "/usr/sbin/nginx"
 NGINX_SITE_PATH = Path(__file__).parents[3] / "deploy/nginx/tracksplit.conf"
 NGINX_CONFIG = """
-load_module /usr/lib/nginx/modules/ndk_http_module.so;
-load_module /usr/lib/nginx/modules/ngx_http_set_misc_module.so;
 daemon off; master_process off; pid nginx.pid; error_log nginx-error.log;
 events {}
 http {
@@ -307,17 +308,34 @@ class PlaybackTest(unittest.TestCase):
         self.assertEqual(fetch_response(find_coming_segment_url(urls[0])).status, 200)
         stalled_request.result()
 
-        self.run_secured_command("token", "revoke", tokens[1])
-        wait_until(lambda: b"revoked" in fetch_response(urls[1]).body, "the revocation")
+        def poll_until_edges_refuse(viewer_url: str, token: str) -> None:
+            """The polling renews any answer that nginx might remember."""
+            def is_refused() -> bool:
+                fetch_response(viewer_url)
+                return all(fetch_edge_status(each, token) == 403 for each in self.edge_addresses)
+            wait_until(is_refused, "the refusal by the edges")
+
+        def fetch_edge_status(edge_address: str, token: str) -> int:
+            context = ssl.create_default_context(cafile=self.directory / "keys/ca.crt")
+            context.check_hostname = False
+            connection = http.client.HTTPSConnection(edge_address, context=context)
+            with contextlib.closing(connection):
+                connection.request("GET", f"/live/news/access?token={token}")
+                return connection.getresponse().status
+
         cached_url = find_urls(urls[0], "segment")[-1]
-        # nginx remembers the refusal for 1 s, during which the edges already allow the token.
         refused_url = cached_url.replace(tokens[0], tokens[1])
+        self.assertEqual(fetch_response(refused_url).status, 200)
+        self.run_secured_command("token", "revoke", tokens[1])
+        poll_until_edges_refuse(refused_url, tokens[1])
+        self.assertIn(b"revoked", fetch_response(refused_url).body)
         self.run_secured_command("token", "allow", tokens[1])
         self.assertEqual(wait_until(lambda: fetch_url(refused_url), "the file"), fetch_url(cached_url))
         self.assertEqual(fetch_response(cached_url).status, 200)
         self.run_secured_command("channel", "stop", "news")
-        wait_until(lambda: fetch_response(urls[0]).status == 410, "the stop")
+        poll_until_edges_refuse(cached_url, tokens[0])
         self.assertEqual(fetch_response(cached_url).status, 410)
+        self.assertEqual(fetch_response(urls[0]).status, 410)
 
         failure_log = self.directory / "tracksplit-failures.log"
         self.run_secured_command("token", "revoke", self.cdn_token)
@@ -351,6 +369,23 @@ class PlaybackTest(unittest.TestCase):
             playlist = response.body.decode()
             number = int(re.findall(r"MEDIA-SEQUENCE:(\d+)", playlist)[0]) + playlist.count("#EXTINF")
             query = f"?_HLS_msn={number}&_HLS_part={playlist.rpartition('#EXTINF')[2].count('#EXT-X-PART:')}"
+
+    def test_full_edge_is_left_by_the_player(self) -> None:
+        self.start_cluster()
+        self.start_encoder()
+        first_address, second_address = self.edge_addresses
+        self.wait_for_playlist(first_address, 1)
+        browser = self.start_browser()
+        browser.open_page(f"http://{first_address}/?channel=news&transport=hls")
+        browsers.wait_for_page(browser, f"player.state == 'live' && player.edgeAddress == '{first_address}'")
+        # From now on, the first edge seems to refuse the playlist and to answer everything else.
+        browser.evaluate_expression(f"""{{
+          const fetchUrl = window.fetch;
+          window.fetch = async (url, options) => String(url).includes('{first_address}/live/news/index.m3u8')
+            ? new Response('', {{ status: 503 }}) : fetchUrl(url, options);
+          video.dispatchEvent(new Event('error'));
+        }}""")
+        browsers.wait_for_page(browser, f"player.state == 'live' && player.edgeAddress == '{second_address}'")
 
     def test_page_frames(self) -> None:
         self.check_page_follows_the_viewer_and_names_each_refusal("frames")
