@@ -3,6 +3,7 @@
 #include <future>
 
 #include "adapters/stage/media_stage_configs.h"
+#include "media/h264/blank_picture.h"
 #include "media/h264/renditions.h"
 
 namespace tracksplit {
@@ -10,6 +11,23 @@ namespace {
 
 /// Bounds a keyframe's time on a link that just carries its rendition.
 constexpr Duration rate_buffer_duration = 400ms;
+
+/// The mean of a block hides noise, but not one letter.
+constexpr int blank_block_size = 16;
+constexpr double max_blank_range = 6;
+
+bool is_blank(const AVFrame& picture) {
+  for (int index = 0; index < color_plane_count; ++index) {
+    const cv::Mat plane = get_plane(picture, index);
+    const cv::Size size(std::max(plane.cols / blank_block_size, 1),
+                        std::max(plane.rows / blank_block_size, 1));
+    double minimum = 0;
+    double maximum = 0;
+    cv::minMaxLoc(reduce_plane(plane, size), &minimum, &maximum);
+    if (maximum - minimum > max_blank_range) return false;
+  }
+  return true;
+}
 
 FfmpegPointer<AVFrame> reduce_picture(const AVFrame& picture, int short_side) {
   const double scale = static_cast<double>(short_side) / std::min(picture.width, picture.height);
@@ -49,6 +67,8 @@ RenditionEncoder::Result RenditionEncoder::encode_picture(AVFrame& picture, int 
     result.payload.assign(reinterpret_cast<const char*>(packet.data), packet.size);
     result.is_keyframe = (packet.flags & AV_PKT_FLAG_KEY) != 0;
   });
+  is_blank_ = (result.is_keyframe || is_blank_) && is_blank(picture);
+  if (is_blank_) h264::mark_blank_picture(result.payload);
   result.payload += lower_payload.get();
   return result;
 }

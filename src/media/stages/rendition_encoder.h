@@ -27,6 +27,8 @@ class RenditionEncoder {
   /// One for each enabled entry of `lower_renditions`.
   std::vector<H264Encoder> lower_encoders_;
   PictureDescription description_;
+  /// Every picture since the last keyframe has had one colour.
+  bool is_blank_ = false;
   /// The `pts` of the lowest rendition's last keyframe.
   Duration lowest_keyframe_time_{};
 };
