@@ -234,6 +234,8 @@ std::string format_start_line(const OfferLease& offer) {
     start["max_replay_ms"] = offer.track.stage.max_replay_time / 1ms;
   }
   if (has_replay_count(offer.track)) start["has_replay_count"] = true;
+  if (offer.may_lack_history) start["may_lack_history"] = true;
+  if (offer.has_bursty_input) start["has_bursty_input"] = true;
   return start.dump() + '\n';
 }
 

@@ -7,7 +7,7 @@ namespace tracksplit {
 AnalyserStage::AnalyserStage(StageStart& start, ResultWriter write_result, Duration history_duration)
     : write_result_(std::move(write_result)),
       is_analyser_(start.is_analyser),
-      history_(history_duration),
+      history_(history_duration, start.may_lack_history),
       converter_(start.parameters.take_integer("max_pixel_count", 0, 0, std::numeric_limits<int>::max())) {}
 
 void AnalyserStage::process_unit(const Unit& unit) {
@@ -36,10 +36,14 @@ void AnalyserStage::answer_ready_units() {
 }
 
 void AnalyserStage::answer_live_unit(const Presentation& presentation) {
-  for (const PictureHistory::Sample& sample : history_.take_samples())
-    analyse_picture(*converter_.convert_picture(*sample.picture), sample.timestamp, parse_annotation(""));
   nlohmann::json input = parse_annotation(pending_annotations_.front());
   pending_annotations_.pop_front();
+  if (history_.is_incomplete(presentation.unit.timestamp)) {
+    history_.add_picture(presentation);
+    return write_result_({}, unit_flags::repeated);
+  }
+  for (const PictureHistory::Sample& sample : history_.take_samples())
+    analyse_picture(*converter_.convert_picture(*sample.picture), sample.timestamp, parse_annotation(""));
   std::optional<std::string> annotation;
   if (!presentation.is_repeated && !presentation.unit.has_flag(unit_flags::fallback) && !input.is_null()) {
     annotation = analyse_picture(*converter_.convert_picture(*presentation.picture),

@@ -37,7 +37,9 @@ std::string_view find_last_line(std::string_view text, size_t max_size) {
 class CaptionsStage final : public MediaStage {
  public:
   CaptionsStage(StageStart& start, ResultWriter write_result)
-      : write_result_(std::move(write_result)), has_replay_count_(start.has_replay_count) {}
+      : write_result_(std::move(write_result)),
+        has_replay_count_(start.has_replay_count),
+        has_bursty_input_(start.has_bursty_input) {}
 
   void process_unit(const Unit& unit) override {
     write_held_result();
@@ -58,14 +60,19 @@ class CaptionsStage final : public MediaStage {
     if (lines_.empty()) write_held_result();
   }
 
-  void handle_idle() override { write_held_result(); }
+  /// The broadcast may never continue, and no later result could then carry a line.
+  void handle_idle() override {
+    if (held_result_ && !has_bursty_input_ && !reader_.is_in_sentence() && has_only_spoken_lines()) {
+      flush_lines();
+      // A successor must not show them again.
+      held_result_->replay_count = 0;
+      next_line_time_ = SourceTime::min();
+    }
+    write_held_result();
+  }
 
   void finish_stream() override {
-    if (!held_result_) return;
-    std::string& text = held_result_->text;
-    for (const Line& line : lines_) {
-      if (!line.is_repetition) text += (text.empty() ? "" : "\n") + line.text;
-    }
+    if (held_result_) flush_lines();
     write_held_result();
   }
 
@@ -84,6 +91,23 @@ class CaptionsStage final : public MediaStage {
     /// Where it ends in a sentence that is still growing; otherwise zero.
     size_t partial_size = 0;
   };
+
+  /// Lines are queued, and each waits only for the reading time of earlier ones.
+  bool has_only_spoken_lines() const {
+    return !std::ranges::all_of(lines_, &Line::is_repetition) &&
+           std::ranges::all_of(
+               lines_, [this](const Line& line) { return line.is_repetition || line.time <= input_time_; });
+  }
+
+  /// Moves the queued lines into the held result.
+  void flush_lines() {
+    std::string& text = held_result_->text;
+    for (const Line& line : std::exchange(lines_, {})) {
+      if (line.is_repetition) continue;
+      text += (text.empty() ? "" : "\n") + line.text;
+      shown_size_ = line.partial_size;
+    }
+  }
 
   void write_held_result() {
     if (const std::optional<Result> result = std::exchange(held_result_, std::nullopt))
@@ -159,6 +183,7 @@ class CaptionsStage final : public MediaStage {
 
   const ResultWriter write_result_;
   const bool has_replay_count_;
+  const bool has_bursty_input_;
   SentenceReader reader_;
   ReplayTracker tracker_;
   std::deque<Line> lines_;

@@ -13,6 +13,7 @@ constexpr int sample_count = 5;
 void PictureHistory::add_picture(const Presentation& presentation) {
   if (duration_ == 0us || presentation.picture == nullptr) return;
   const SourceTime timestamp = presentation.unit.timestamp;
+  if (!first_time_) first_time_ = timestamp;
   if (timestamp >= next_sample_time_) {
     samples_.push_back({.picture = share_frame(*presentation.picture)});
     next_sample_time_ = timestamp + duration_ / sample_count;

@@ -137,7 +137,9 @@ void serve_lease(Source source, const MediaStageFactory& create_stage, AnswerStr
                    .parameters = StageParameters(start_line.at("parameters")),
                    .is_analyser = start_line.contains("lane"),
                    .has_sentences = start_line.value("has_sentences", false),
-                   .max_replay_time = start_line.value("max_replay_ms", int64_t{0}) * 1ms};
+                   .max_replay_time = start_line.value("max_replay_ms", int64_t{0}) * 1ms,
+                   .may_lack_history = start_line.value("may_lack_history", false),
+                   .has_bursty_input = start_line.value("has_bursty_input", false)};
   start.has_replay_count = start_line.value("has_replay_count", start.has_sentences);
   const std::unique_ptr<MediaStage> stage =
       create_stage(start, std::bind_front(&AnswerSequencer::write_result, &sequencer));

@@ -25,6 +25,9 @@ struct StageStart {
   Duration max_replay_time{};
   /// Results may name how many earlier units a successor needs.
   bool has_replay_count = false;
+  /// See OfferLease.
+  bool may_lack_history = false;
+  bool has_bursty_input = false;
 };
 
 /// Sends the result of the oldest unanswered live unit, with the flags of ExternalOutputHeader.

@@ -21,7 +21,9 @@ int get_nominal_frame_rate(const H264Decoder& decoder, Duration frame_duration) 
 }  // namespace
 
 VideoFilterStage::VideoFilterStage(StageStart& start, ResultWriter write_result, Duration history_duration)
-    : write_result_(std::move(write_result)), history_(history_duration), encoder_(start.parameters) {
+    : write_result_(std::move(write_result)),
+      history_(history_duration, start.may_lack_history),
+      encoder_(start.parameters) {
   if (start.is_analyser)
     throw std::invalid_argument("this stage returns no annotations, so it cannot be the input of another");
 }
@@ -66,10 +68,15 @@ FfmpegPointer<AVFrame> VideoFilterStage::render_picture(const Presentation& pres
 }
 
 void VideoFilterStage::write_picture(const Presentation& presentation) {
-  for (const PictureHistory::Sample& sample : history_.take_samples())
-    filter_picture(*converter_.convert_picture(*sample.picture), sample.timestamp);
   const Unit& unit = presentation.unit;
-  const bool is_accepted = accept_picture(presentation);
+  const bool lacks_history = history_.is_incomplete(unit.timestamp);
+  if (lacks_history) {
+    history_.add_picture(presentation);
+  } else {
+    for (const PictureHistory::Sample& sample : history_.take_samples())
+      filter_picture(*converter_.convert_picture(*sample.picture), sample.timestamp);
+  }
+  const bool is_accepted = accept_picture(presentation) && !lacks_history;
   auto picture = render_picture(presentation, is_accepted);
   set_side_data(*picture, AV_FRAME_DATA_A53_CC, presentation.captions);
 

@@ -67,6 +67,10 @@ struct OfferLease {
   TrackConfig track;
   ChannelRank rank;
   Eviction eviction = Eviction::none;
+  /// The broadcast had pictures before this incarnation, which the replay may lack.
+  bool may_lack_history = false;
+  /// An earlier stage answers in bursts, so a pause of the input is no pause of the broadcast.
+  bool has_bursty_input = false;
 };
 
 /// Answers OfferLease and ResumeLease. If the stage is still starting, it is sent again when that has ended.

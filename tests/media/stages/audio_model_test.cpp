@@ -240,23 +240,43 @@ TEST_F(AudioModelTest, LastCaptionHasTheQueuedLinesWhenTheStreamEnds) {
   EXPECT_THAT(list_captions(input),
               ElementsAre("Take one tablet a day.", "Never give it to children.\nBye."));
 
-  StageHarness harness(STAGE_PROGRAM_DIRECTORY, make_stage_offer("captions", Source::audio));
+  OfferLease offer = make_stage_offer("captions", Source::audio);
+  offer.has_bursty_input = true;
+  StageHarness harness(STAGE_PROGRAM_DIRECTORY, offer);
   for (size_t index = 0; index < input.size(); ++index) harness.stage->submit(Position{index}, input[index]);
   ASSERT_TRUE(harness.wait_for_results(input.size()));
-  EXPECT_EQ(harness.results.back().payload.as_text(), "") << "a pause of the input is no end";
+  EXPECT_EQ(harness.results.back().payload.as_text(), "") << "a pause between two bursts is no end";
 }
 
-TEST_F(AudioModelTest, QueuedCaptionLinesAreSentIfTheStreamEndsAfterAPause) {
-  std::vector<Unit> input =
-      write_sentences(generate_silence(1), {{{"Take one tablet a day."}}, {{"Never give it to children."}}});
-  input.resize(10);
-  StageHarness harness(STAGE_PROGRAM_DIRECTORY, make_stage_offer("captions", Source::audio));
-  for (size_t index = 0; index < input.size(); ++index) harness.stage->submit(Position{index}, input[index]);
-  // The last result comes after media_stage_idle_timeout, and leaves no unit that could carry a line.
-  ASSERT_TRUE(harness.wait_for_results(input.size()));
-  harness.stage->flush();
-  std::string text;
-  for (const StageResult& result : harness.results) text += result.payload.as_text();
+class CaptionPauseTest : public AudioModelTest {
+ protected:
+  /// Returns all text, and the last replay count.
+  std::pair<std::string, uint32_t> read_captions_after_pause(bool has_bursty_input) {
+    std::vector<Unit> input = write_sentences(
+        generate_silence(1), {{{"Take one tablet a day."}}, {{"Never give it to children."}}});
+    input.resize(10);
+    OfferLease offer = make_stage_offer("captions", Source::audio);
+    offer.has_bursty_input = has_bursty_input;
+    StageHarness harness(STAGE_PROGRAM_DIRECTORY, offer);
+    for (size_t index = 0; index < input.size(); ++index)
+      harness.stage->submit(Position{index}, input[index]);
+    // The last result comes after media_stage_idle_timeout, and leaves no unit that could carry a line.
+    EXPECT_TRUE(harness.wait_for_results(input.size()));
+    harness.stage->flush();
+    std::string text;
+    for (const StageResult& result : harness.results) text += result.payload.as_text();
+    return {text, harness.results.at(input.size() - 1).replay_count};
+  }
+};
+
+TEST_F(CaptionPauseTest, QueuedLinesAreSentIfTheStreamEnds) {
+  const auto [text, replay_count] = read_captions_after_pause(false);
+  EXPECT_EQ(text, "Take one tablet a day.Never give it to children.");
+  EXPECT_EQ(replay_count, 0) << "a successor would repeat the line";
+}
+
+TEST_F(CaptionPauseTest, QueuedLinesAreSentIfABurstyStreamEnds) {
+  const std::string text = read_captions_after_pause(true).first;
   if (text == "Take one tablet a day.") GTEST_SKIP() << "known issue: the queued line is not sent";
   EXPECT_EQ(text, "Take one tablet a day.Never give it to children.");
 }

@@ -142,6 +142,24 @@ TEST_F(FaceBlur, DetectorHoldsALostFaceForItsWholeTimeAcrossAFailover) {
   }
 }
 
+TEST_F(FaceBlur, ConcealsThePicturesWhoseHistoryWasLostWithTheQuorum) {
+  const std::vector<Unit> input = generate_scene(clips, {320, 180}, 48, 30, "0:40");
+  for (const std::string kind : {"face_blur", "detect_faces"}) {
+    OfferLease offer = make_stage_offer(kind, Source::video);
+    if (kind == "detect_faces") offer.track.lane = Lane{};
+    offer.may_lack_history = true;
+    for (const size_t reference_count : {0, 10, 23}) {
+      std::vector<Unit> results = input;
+      process_units(offer, input, {0, reference_count, input.size()}, results);
+      for (size_t index = reference_count; index < input.size(); ++index) {
+        EXPECT_EQ(results[index].has_flag(unit_flags::repeated),
+                  input[index].timestamp - input[0].timestamp < 600ms)
+            << kind << ' ' << reference_count << ' ' << index;
+      }
+    }
+  }
+}
+
 TEST_F(FaceBlur, RunsAsAnAnalyserInLanes) {
   const cv::Size size(320, 180);
   const std::vector<Unit> input = generate_scene(clips, size, 48, 6, "0:40");
