@@ -1,7 +1,12 @@
-# `channel end` ends no viewer without a publisher and a quorum (open)
+# `channel end` ended no viewer without a publisher and a quorum
 
-- **Found by:** an independent tester, a model, that read the live salvage.
-- **How it shows:** the publisher and two mergers fail, and the operator ends the channel. Live viewers wait for their last frames and the end.
-- **Cause:** the log has no end record and no successor, so `LastCopyReader::publish` gives the live salvage no end.
-- **Not done:** ending the salvage there. The absent mergers may hold later acknowledged units, and viewers would get a clean end without them. The last copy must first compare itself with what the ingest has acknowledged.
-- **Test:** the expected failure `end_without_quorum_outputs_nothing`. A paused or crashed publisher in the simulator did not show it; the difference is untraced.
+- **Found by:** two independent testers, both models.
+- **How it showed:** the publisher and two mergers failed, and the operator ended the channel. Live viewers waited for their last frames and the end. If the two mergers had been removed first,
+  they had the frames, and waited a minute for the end.
+- **Cause:** the log had no end record and no successor, so the last copy gave the live salvage no end, and no id was reserved for it. After the removal, the edge kept the feed's mark of an interruption.
+- **Fix:** an ingest reports its acknowledged timestamps whenever a connection leaves a channel. After `channel end`, a last copy that has those units serves the salvage and the end. One that
+  lacks them waits for the quorum, because a clean end would hide the rest. The edge awaits no successor of an incarnation that an operator has ended.
+- **Cost:** one message to the coordinator per closed connection.
+- **What remains:** without that report, as when the ingest fails too, no running node knows whether the copy is complete, and viewers wait. If the publisher had reconnected earlier, the older report
+  counts instead.
+- **Test:** `OperatorEndTest`. The real-process case `end_without_quorum_outputs_nothing` failed before, passes now, and is deleted.

@@ -97,7 +97,8 @@ class Publisher::Impl {
                                             ? options_.renew_token(options_.channel.name, options_.token)
                                             : options_.token,
                                .session = session_,
-                               .lost_incarnation = lost_incarnation_});
+                               .lost_incarnation = lost_incarnation_,
+.acknowledged_timestamps = acknowledged_timestamps_});
   }
 
   void send_unit(const Unit& unit) {
@@ -182,7 +183,10 @@ class Publisher::Impl {
         min_unsent_sequence_[source] = std::max(min_unsent_sequence_[source], unit->sequence + 1);
         first_unsent_sequence_[source] = std::max(first_unsent_sequence_[source], unit->sequence + 1);
         const auto reason = find_reject_reason(*unit);
-        if (!reason) timestamp_offset_ = progress.timestamp_offset;
+        if (!reason) {
+          timestamp_offset_ = progress.timestamp_offset;
+          acknowledged_timestamps_[source] = unit->timestamp + progress.timestamp_offset;
+        }
         add_outcome(std::move(*unit), reason ? UnitOutcome::rejected : UnitOutcome::acknowledged, reason);
       }
     }
@@ -241,6 +245,7 @@ class Publisher::Impl {
     }
     session_.first_sequence = first_unsent_sequence_;
     rejected_ranges_.clear();
+    acknowledged_timestamps_ = {};
   }
 
   void finish(const Error& cause) {
@@ -293,6 +298,8 @@ class Publisher::Impl {
   ChannelId lost_incarnation_ = ChannelId::none;
   /// Unknown until a unit is acknowledged.
   std::optional<Duration> timestamp_offset_;
+  /// See PublishRequest.
+  PerSource<std::optional<SourceTime>> acknowledged_timestamps_;
 
   UnitWindow window_;
   ReferenceResender references_;

@@ -39,6 +39,12 @@ class Viewer::Impl {
   RenditionIndex get_rendition() const { return rendition_; }
 
  private:
+  struct TrackEnd {
+    std::optional<SourceTime> timestamp;
+    /// An earlier connection has delivered it.
+    bool is_unchecked = false;
+  };
+
   void send_request(ServerConnection& server, uint8_t redirect_count) const {
     server.send(
         WatchRequest{.channel = options_.channel,
@@ -72,6 +78,12 @@ class Viewer::Impl {
       // Only one of the two connections of a hedge has changed the rendition or skipped.
       return handle_interruption({.code = ErrorCode::unavailable, .message = cause});
     }
+    if (!check_timestamps(bundle, is_first_of_connection)) {
+      return finish(Error{
+          .code = ErrorCode::cursor_expired,
+          .message = fmt::format("the log of incarnation={} was rolled back: bundle={} repeats earlier units",
+                                 to_integer(options_.cursor->incarnation), bundle.index)});
+    }
     rendition_ = decoder_rendition_ = connection_rendition_;
     has_decoder_state_ = true;
     ++options_.cursor->next_bundle;
@@ -80,6 +92,24 @@ class Viewer::Impl {
       connection_.set_lag_allowance(lag_.get_allowance());
     }
     if (handlers_.on_bundle) handlers_.on_bundle(bundle);
+  }
+
+  /// Returns false if the connection's first unit of a track repeats an earlier one. An edge detects a log that
+  /// was rolled back only if it has the earlier bundles.
+  bool check_timestamps(const Bundle& bundle, bool is_first_of_connection) {
+    // The frames before the last are decode-only, and repeat earlier ones.
+    const std::span frames = bundle.video.frames;
+    const std::array<std::span<const OutputUnit>, 3> units{frames.last(frames.empty() ? 0 : 1),
+                                                           bundle.audio.packets, bundle.audio.captions};
+    for (size_t index = 0; index < units.size(); ++index) {
+      TrackEnd& end = track_ends_[index];
+      end.is_unchecked |= is_first_of_connection;
+      if (units[index].empty()) continue;
+      if (std::exchange(end.is_unchecked, false) && units[index].front().unit.timestamp <= end.timestamp)
+        return false;
+      end.timestamp = units[index].back().unit.timestamp;
+    }
+    return true;
   }
 
   void handle_message(const RenditionChange& change) { connection_rendition_ = change.rendition; }
@@ -132,6 +162,7 @@ class Viewer::Impl {
     if (!options_.cursor) decoder_rendition_ = audio_only_rendition;
     if (options_.cursor != accepted.cursor) {
       lag_ = {};
+      track_ends_ = {};
       has_decoder_state_ = false;
     }
     options_.cursor = accepted.cursor;
@@ -199,6 +230,8 @@ class Viewer::Impl {
   Handlers handlers_;
   ReconnectingConnection connection_;
   LagEstimator lag_;
+  /// The last delivered frame, packet and caption of the incarnation.
+  std::array<TrackEnd, 3> track_ends_;
   /// Of the current connection.
   BundleIndex next_index_ = 0;
   RenditionIndex connection_rendition_ = best_rendition;

@@ -44,4 +44,12 @@ inline bool is_partial_copy(const ChannelEntry& channel, Term last_term, LogInde
   return std::pair(last_term, last_index) < std::pair(channel.final_term, channel.final_index);
 }
 
+/// Whether a log of `channel` that ends at `last_timestamps` lacks units that a publisher was acknowledged.
+inline bool lacks_acknowledged_units(const ChannelEntry& channel,
+                                     const PerSource<std::optional<SourceTime>>& last_timestamps) {
+  return std::ranges::any_of(all_sources, [&](Source source) {
+    return last_timestamps[source] < channel.acknowledged_end.last_timestamps[source];
+  });
+}
+
 }  // namespace tracksplit

@@ -54,11 +54,14 @@ struct PublisherSession {
 
 struct PublishRequest {
   static constexpr MessageType type = 10;
+  static constexpr size_t base_field_count = 4;
   ChannelRequest channel;
   std::string token;
   PublisherSession session;
   /// The incarnation for which the publisher received incarnation_lost, or none.
   ChannelId lost_incarnation = ChannelId::none;
+  /// Of the last units that `session.resumed_incarnation` has acknowledged, with the session's offset.
+  PerSource<std::optional<SourceTime>> acknowledged_timestamps;
 };
 
 enum class RejectReason : uint8_t {

@@ -172,6 +172,7 @@ void ClusterState::set_channel_state(ChannelId id, ChannelState state) {
   ChannelEntry channel = *view_.find_channel(id);
   const ChannelState previous_state = std::exchange(channel.state, state);
   TRACKSPLIT_CHECK(state >= previous_state);
+  channel.acknowledged_end.merge_from(get_status(id).acknowledged_end);
   put_channel(std::move(channel));
   get_status(id).state_time = now_;
   if (state != previous_state) announce_state(*view_.find_channel(id));

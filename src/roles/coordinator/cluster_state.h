@@ -86,6 +86,8 @@ struct ChannelStatus {
   Instant placement_time;
   /// Until then, a leader other than the preferred one is expected to hand over.
   Instant handover_deadline;
+  /// Becomes ChannelEntry::acknowledged_end with the next state, so that a reconnect writes no entry.
+  TimelineEnd acknowledged_end;
 };
 
 inline constexpr std::array channel_state_names{"starting", "live", "stopping", "ended"};

@@ -269,7 +269,7 @@ bool ViewerSession::read_feed() {
     }
     if (feed_->is_ended()) {
       if (find_successor() != nullptr) return move_to_successor();
-      if (feed_->is_interrupted() && may_continue()) return false;
+      if (awaits_successor()) return false;
       if (feed_->has_salvage()) writer_.send_message(SalvageAvailable{});
       if (feed_->is_truncated()) {
         close({.code = ErrorCode::cursor_expired,
@@ -293,6 +293,13 @@ bool ViewerSession::read_feed() {
 
 bool ViewerSession::may_continue() const {
   return !request_.pin_incarnation && context_.directory.find_channel(channel_) != nullptr;
+}
+
+bool ViewerSession::awaits_successor() const {
+  if (!feed_->is_interrupted() || !may_continue()) return false;
+  // The operator may have ended the broadcast after the feed's end.
+  const ChannelEntry& channel = *context_.directory.find_channel(channel_);
+  return channel.state != ChannelState::ended || !channel.is_ended_by_operator;
 }
 
 bool ViewerSession::update_feed() {

@@ -76,6 +76,7 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   /// The viewer follows successors, and the coordinator still waits for one if the incarnation is
   /// interrupted.
   bool may_continue() const;
+  bool awaits_successor() const;
   bool accept_request();
   void join_write_group();
   void leave_write_group();

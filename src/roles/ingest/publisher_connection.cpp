@@ -200,6 +200,11 @@ void PublisherConnection::detach_channel() {
   if (!stream_) return;
   if (state_ == State::accepted && context_.directory.find_channel(stream_->get_key().channel) != nullptr)
     context_.rates_by_channel[stream_->get_key().channel] = rates_;
+  // The ingest of an earlier connection may have failed without this report.
+  TimelineEnd acknowledged_end{stream_->get_acknowledged_timestamps()};
+  if (is_resuming()) acknowledged_end.merge_from({request_.acknowledged_timestamps});
+  if (acknowledged_end != TimelineEnd{})
+    context_.directory.report_timeline_end(stream_->get_key().channel, acknowledged_end);
   stream_->close(true);
   forwarded_end_ = stream_->get_forwarded_end();
   const size_t erased_count = context_.connections_by_channel.erase({stream_->get_key().channel, id_});
@@ -556,7 +561,6 @@ void PublisherConnection::send_carried_units() {
 void PublisherConnection::leave_incarnation(ChannelId channel) {
   ++context_.counters.lost_incarnation_count;
   if (stream_) send_carried_units();
-  if (stream_) context_.directory.report_timeline_end(channel, {stream_->get_acknowledged_timestamps()});
   detach_channel();
   if (state_ != State::accepted && !is_resuming()) {
     // The publisher has sent no unit, so it need not know.

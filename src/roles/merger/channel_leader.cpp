@@ -1,5 +1,6 @@
 #include "roles/merger/channel_leader.h"
 
+#include "adapters/directory/orphans.h"
 #include "base/core/output_delay.h"
 
 namespace tracksplit {
@@ -23,6 +24,16 @@ ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, Playo
           [this](Record record) { append(std::move(record)); }, context.timing.links) {
   if (state_.get_outputs().is_finished) finish_index_ = inherited_index_;
   leases_.handle_tick(replica_.get_commit_index());
+}
+
+void ChannelLeader::follow_entry(const ChannelEntry& entry) {
+  is_interrupted_ = entry.is_interrupted;
+  input_.follow_entry(entry);
+  leases_.follow_entry(entry);
+  if (entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id) leases_.mark_continuation();
+  // A quorum lacks acknowledged units if both of their disks were rolled back.
+  const auto& [video, audio] = state_.get_input().sources;
+  outputs_.set_truncated(lacks_acknowledged_units(entry, {video.last_timestamp, audio.last_timestamp}));
 }
 
 void ChannelLeader::prefetch(const ChannelAccess& access, size_t depth) const {

@@ -40,13 +40,7 @@ class ChannelLeader {
   /// Starts loading what `access` reads. Each depth, from 0 to 2, follows the pointers of the one before.
   void prefetch(const ChannelAccess& access, size_t depth) const;
 
-  void follow_entry(const ChannelEntry& entry) {
-    is_interrupted_ = entry.is_interrupted;
-    input_.follow_entry(entry);
-    leases_.follow_entry(entry);
-    if (entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id)
-      leases_.mark_continuation();
-  }
+  void follow_entry(const ChannelEntry& entry);
   /// Logs and scatters what has arrived. Returns false if a replay is waiting for its link.
   bool process_input(bool can_admit);
   /// Call it periodically.

@@ -295,8 +295,6 @@ TEST_F(NativeSessionTest, ViewerThatChangesItsEdgeGetsAnErrorInsteadOfTheRepeats
   edge.crash();
   channel.is_stalled = {};
   simulation.run_for(2s);
-  if (sequences.size() > bundle_count && sequences[bundle_count] == sequences[bundle_count - 3])
-    GTEST_SKIP() << "known issue: the viewer gets three units twice";
   EXPECT_EQ(sequences.size(), bundle_count);
   EXPECT_EQ(error.value().code, ErrorCode::cursor_expired);
 }

@@ -45,32 +45,6 @@ TEST_F(KnownLossTest, LiveViewerGetsTheUnitsOfAPartitionedMajority) {
   EXPECT_THAT(missing_units, IsEmpty());
 }
 
-TEST_F(KnownLossTest, IncompleteLastCopyEndsWithAnErrorIfTheIngestFailsToo) {
-  ASSERT_NO_FATAL_FAILURE(start_channel());
-  ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
-  erase_disks({replicas[0], replicas[1]});
-  restart_nodes(Role::ingest);
-  run_for(5s);
-  ASSERT_EQ(get_workload().get_incarnation_count(), 2);
-  expect_complete_output_or_error();
-}
-
-TEST_F(KnownLossTest, LogOfTwoRolledBackDisksEndsWithAnError) {
-  ASSERT_NO_FATAL_FAILURE(start_channel());
-  const std::array earlier_data{replicas[0]->data, replicas[1]->data};
-  ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
-  for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
-  get_network().heal_partitions();
-  for (const size_t index : {0, 1}) {
-    get_cluster().roll_back_node(*replicas[index], earlier_data[index]);
-    get_cluster().start_node(*replicas[index]);
-  }
-  run_for(3s);
-  get_workload().end_stream();
-  run_for(3s);
-  expect_complete_output_or_error();
-}
-
 TEST_F(KnownLossTest, SpareCopiesALogBeforeItsLastHolderIsErased) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
   ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());

@@ -104,8 +104,8 @@ class UnitLossTest : public ScriptedRunTest {
     }
   }
 
-  /// The first incarnation's output and salvage must have all acknowledged units, or end with an error.
-  void expect_complete_output_or_error() {
+  /// The first incarnation's output and salvage lack only `exposed_units`, and end with an error.
+  void expect_error_after_surviving_units() {
     restart_nodes(Role::edge);
     run_for(1s);
     const Recording& output = add_viewer({first_incarnation, 0}, true);
@@ -115,11 +115,8 @@ class UnitLossTest : public ScriptedRunTest {
     const UnitSet missing_units =
         subtract_units(subtract_units(acknowledged_units, output.units), salvage.units);
     ASSERT_THAT(subtract_units(missing_units, exposed_units), testing::IsEmpty());
-    if (!missing_units.empty() && !output.error)
-      GTEST_SKIP() << "known issue: no error reports missing_count=" << missing_units.size() << " units";
-    if (!missing_units.empty()) {
-      EXPECT_EQ(output.error->code, ErrorCode::cursor_expired);
-    }
+    ASSERT_FALSE(missing_units.empty());
+    EXPECT_EQ(output.error.value_or(Error{}).code, ErrorCode::cursor_expired);
   }
 
   /// Sets `skipped_units` for a viewer that leaves the leader's live salvage after one bundle, and resumes

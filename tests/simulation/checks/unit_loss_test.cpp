@@ -1,3 +1,4 @@
+#include "app/admin/cluster_client.h"
 #include "simulation/checks/unit_loss_fixture.h"
 
 namespace tracksplit {
@@ -40,6 +41,95 @@ TEST_F(UnitLossTest, ViewerResumesInsideTheLiveSalvageOfAnEndedShowAfterItsQuoru
   run_for(3s);
   EXPECT_TRUE(second.is_finished && !second.error);
   EXPECT_THAT(subtract_units(subtract_units(acknowledged_units, first.units), second.units), IsEmpty());
+}
+
+TEST_F(UnitLossTest, IncompleteLastCopyEndsWithAnErrorIfTheIngestFailsToo) {
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
+  erase_disks({replicas[0], replicas[1]});
+  restart_nodes(Role::ingest);
+  run_for(5s);
+  ASSERT_EQ(get_workload().get_incarnation_count(), 2);
+  expect_error_after_surviving_units();
+}
+
+TEST_F(UnitLossTest, LogOfTwoRolledBackDisksEndsWithAnError) {
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  const std::array earlier_data{replicas[0]->data, replicas[1]->data};
+  ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
+  for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
+  get_network().heal_partitions();
+  for (const size_t index : {0, 1}) {
+    get_cluster().roll_back_node(*replicas[index], earlier_data[index]);
+    get_cluster().start_node(*replicas[index]);
+  }
+  run_for(3s);
+  get_workload().end_stream();
+  run_for(3s);
+  expect_error_after_surviving_units();
+}
+
+/// The publisher and two mergers fail, and an operator ends the channel. The parameter is `accepts_salvage`.
+class OperatorEndTest : public UnitLossTest, public testing::WithParamInterface<bool> {
+ protected:
+  OperatorEndTest() { plan.workloads.front().accepts_salvage = GetParam(); }
+
+  void fail_publisher_and_majority() {
+    get_workload().get_publisher_host().pause();
+    run_for(100ms);
+    acknowledged_units = list_stored_units(*replicas[0]);
+    get_network().reset_connections(get_workload().get_publisher_host());
+    for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
+    run_for(3s);
+  }
+
+  void end_channel() {
+    ClusterClient client(run->get_simulation().add_host("operator"),
+                         {get_cluster().list_nodes(Role::coordinator).front()->get_peer_address()});
+    client.execute_request({AdminAction::end_channel, "news"}, [](const AdminResult&) {});
+    run_for(3s);
+  }
+
+  void expect_complete_output(const Recording& recording) const {
+    EXPECT_TRUE(recording.is_finished && !recording.error);
+    EXPECT_THAT(subtract_units(acknowledged_units, recording.units), IsEmpty());
+  }
+};
+INSTANTIATE_TEST_SUITE_P(AcceptsSalvage, OperatorEndTest, testing::Bool());
+
+TEST_P(OperatorEndTest, CompleteLastCopyOutputsAllUnitsAndTheEnd) {
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  const Recording& recording = add_viewer({first_incarnation, 0}, false);
+  run_for(1s);
+  fail_publisher_and_majority();
+  end_channel();
+  expect_complete_output(recording);
+}
+
+TEST_P(OperatorEndTest, ViewerThatHasAllUnitsOfALostMajorityGetsTheEnd) {
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  const Recording& recording = add_viewer({first_incarnation, 0}, false);
+  run_for(1s);
+  fail_publisher_and_majority();
+  erase_disks({replicas[0], replicas[1]});
+  run_for(3s);
+  ASSERT_FALSE(recording.is_finished);
+  end_channel();
+  expect_complete_output(recording);
+}
+
+TEST_P(OperatorEndTest, OutdatedLastCopyWaitsForTheQuorum) {
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  const Recording& recording = add_viewer({first_incarnation, 0}, false);
+  run_for(1s);
+  ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
+  fail_publisher_and_majority();
+  end_channel();
+  EXPECT_FALSE(recording.is_finished);
+  get_network().heal_partitions();
+  for (const size_t index : {0, 1}) get_cluster().start_node(*replicas[index]);
+  run_for(5s);
+  expect_complete_output(recording);
 }
 
 }  // namespace

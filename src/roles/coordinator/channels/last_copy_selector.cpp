@@ -122,6 +122,9 @@ void LastCopySelector::check_channel(const ChannelEntry& channel) {
   const bool has_new_end = (channel.has_lost_majority || loses_majority) && best_report != nullptr &&
                            std::pair(best_report->last_term, best_report->last_index) >
                                std::pair(channel.final_term, channel.final_index);
+  // No successor will reserve the id of its live salvage.
+  if (last_copy != NodeId::none && channel.state == ChannelState::stopping && !channel.is_interrupted)
+    state_.reserve_salvage_incarnation(channel.id);
   if (last_copy == channel.last_copy && !loses_majority && !has_new_end) return;
 
   ChannelEntry updated = channel;
@@ -131,12 +134,9 @@ void LastCopySelector::check_channel(const ChannelEntry& channel) {
     updated.final_term = best_report->last_term;
     updated.final_index = best_report->last_index;
   }
-  // No successor will reserve the id of its live salvage.
-  const bool is_ending =
-      last_copy != NodeId::none && channel.state == ChannelState::stopping && !channel.is_interrupted;
   state_.put_channel(std::move(updated));
-  if (loses_majority || is_ending) state_.reserve_salvage_incarnation(channel.id);
   if (!loses_majority) return;
+  state_.reserve_salvage_incarnation(channel.id);
   state_.record_event(
       fmt::format("channel {:?} incarnation={} has lost a majority of its mergers; {:?} serves its last copy",
                   channel.name, to_integer(channel.id), state_.get_view().find_node(last_copy)->name));

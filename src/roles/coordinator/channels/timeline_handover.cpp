@@ -59,7 +59,9 @@ void record_timeline_end(ClusterState& state, NodeId merger, ChannelId channel, 
 
 void record_acknowledged_end(ClusterState& state, ChannelId channel, const TimelineEnd& end) {
   const ChannelEntry* entry = state.get_view().find_channel(channel);
-  if (entry == nullptr || entry->state < ChannelState::stopping) return;
+  if (entry == nullptr) return;
+  if (entry->state < ChannelState::stopping)
+    return state.get_status(channel).acknowledged_end.merge_from({end.last_timestamps});
   ChannelEntry updated = *entry;
   updated.acknowledged_end.merge_from({end.last_timestamps});
   if (updated != *entry) state.put_channel(std::move(updated));
