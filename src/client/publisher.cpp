@@ -98,7 +98,7 @@ class Publisher::Impl {
                                             : options_.token,
                                .session = session_,
                                .lost_incarnation = lost_incarnation_,
-.acknowledged_timestamps = acknowledged_timestamps_});
+                               .acknowledged_timestamps = acknowledged_timestamps_});
   }
 
   void send_unit(const Unit& unit) {

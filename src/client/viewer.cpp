@@ -94,8 +94,8 @@ class Viewer::Impl {
     if (handlers_.on_bundle) handlers_.on_bundle(bundle);
   }
 
-  /// Returns false if the connection's first unit of a track repeats an earlier one. An edge detects a log that
-  /// was rolled back only if it has the earlier bundles.
+  /// Returns false if the connection's first unit of a track repeats an earlier one. An edge detects a log
+  /// that was rolled back only if it has the earlier bundles.
   bool check_timestamps(const Bundle& bundle, bool is_first_of_connection) {
     // The frames before the last are decode-only, and repeat earlier ones.
     const std::span frames = bundle.video.frames;

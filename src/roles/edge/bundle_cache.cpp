@@ -148,10 +148,13 @@ void BundleCache::advance_release_time(BundleIndex index, Instant time) {
     entries_[index - first_index_].release_time = time;
 }
 
-bool BundleCache::limit_release_times(Instant time) {
-  if (time >= max_release_time_) return false;
-  max_release_time_ = time;
-  return true;
+std::optional<Unit> BundleCache::find_main_unit(size_t output_index, BundleIndex index) const {
+  if (index < first_index_ || index >= get_received_end(output_index)) return std::nullopt;
+  const Entry& entry = get_entry(index);
+  if (const auto video = decode<BundleVideo>(entry.video); !video.frames.empty())
+    return video.frames.back().unit;
+  const auto audio = decode<BundleAudio>(entry.get_audio(output_index));
+  return audio.packets.empty() ? std::nullopt : std::optional(audio.packets.front().unit);
 }
 
 Instant BundleCache::get_final_release_time(BundleIndex index) const {

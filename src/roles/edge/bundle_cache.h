@@ -66,8 +66,9 @@ class BundleCache {
 
   /// A duplicate's hold time may have been less delayed on its way.
   void advance_release_time(BundleIndex index, Instant time);
-  /// No bundle is due later than `time`, apart from its output's delay. Returns whether that is news.
-  bool limit_release_times(Instant time);
+  /// Returns the bundle's frame, or else its first packet, whose timestamp increases from each bundle to the
+  /// next. Empty if the output's bundle is not cached, or has only captions.
+  std::optional<Unit> find_main_unit(size_t output_index, BundleIndex index) const;
   /// When the most delayed output releases the bundle.
   Instant get_final_release_time(BundleIndex index) const;
   /// Releases the output's complete bundles that are due, in order. Returns whether there were any.
@@ -116,8 +117,7 @@ class BundleCache {
   };
 
   Instant get_release_time(const Entry& entry, size_t output_index) const {
-    return std::min(entry.release_time, max_release_time_) +
-           (output_delays_.empty() ? 0us : output_delays_[output_index]);
+    return entry.release_time + (output_delays_.empty() ? 0us : output_delays_[output_index]);
   }
   /// Fills in the entry's video.
   void split_video(Entry& entry, const EncodedVideoPart& part);
@@ -132,7 +132,6 @@ class BundleCache {
   std::vector<Output> outputs_;
   std::vector<Duration> output_delays_;
   BundleIndex backlog_end_ = 0;
-  Instant max_release_time_ = Instant::max();
   size_t byte_count_ = 0;
   /// Sums over `entries_`; the first by rendition.
   std::array<size_t, max_rendition_count> video_sizes_{};

@@ -13,6 +13,8 @@ constexpr size_t max_replay_byte_count = 2 * 1024 * 1024;
 constexpr Duration max_release_gap = 500ms;
 /// By then the link's backlog has arrived.
 constexpr Duration recheck_delay = 500ms;
+/// A session's last unit of one source can follow its next unit of the other by this much source time.
+constexpr Duration max_source_skew = 1s;
 
 }  // namespace
 
@@ -112,9 +114,33 @@ void Feed::detect_delayed_part(BundleIndex index) {
 
 void Feed::precede_feed(const Feed& successor) {
   const BundleCache* next = successor.get_cache();
-  if (cache_ && next != nullptr && next->get_first_index() < next->get_video_end() &&
-      cache_->limit_release_times(next->get_entry(next->get_first_index()).release_time))
-    release_timer_->start_at(runtime_.now());
+  if (!cache_ || next == nullptr) return;
+  const auto next_unit = next->find_main_unit(successor.find_fastest_output(), next->get_first_index());
+  if (!next_unit) return;
+  // A leader that is cut off can accept a takeover without a report. That session's units are newer.
+  const size_t output_index = find_fastest_output();
+  if (preceding_end_ == 0)
+    preceding_end_ = std::max<BundleIndex>(cache_->get_released_end(output_index), 1) - 1;
+  for (; preceding_end_ < cache_->get_received_end(output_index); ++preceding_end_) {
+    const std::optional<Unit> unit = cache_->find_main_unit(output_index, preceding_end_);
+    if (!unit) continue;
+    if (unit->sequence <= preceding_sequences_[unit->source] ||
+        unit->timestamp > next_unit->timestamp + max_source_skew)
+      break;
+    preceding_sequences_[unit->source] = unit->sequence;
+  }
+  const Instant time = next->get_entry(next->get_first_index()).release_time;
+  for (BundleIndex index = cache_->get_first_index(); index < preceding_end_; ++index)
+    cache_->advance_release_time(index, time);
+  release_timer_->start_at(runtime_.now());
+}
+
+size_t Feed::find_fastest_output() const {
+  size_t fastest_index = 0;
+  for (size_t index = 1; index < languages_.size(); ++index) {
+    if (cache_->get_received_end(index) > cache_->get_received_end(fastest_index)) fastest_index = index;
+  }
+  return fastest_index;
 }
 
 void Feed::handle_message(const EncodedAudioPart& part) {

@@ -65,7 +65,8 @@ class Feed {
   }
   /// The latest run of duplicates, which may have advanced their release times.
   const BundleRange& get_advanced_range() const { return advanced_range_; }
-  /// Releases this feed's bundles no later than the first one of `successor`.
+  /// Releases the bundles of the session that `successor` continues no later than its first one. Call it
+  /// periodically.
   void precede_feed(const Feed& successor);
   void handle_message(const SubscribeAccepted& accepted);
   void handle_message(const EncodedVideoPart& part);
@@ -137,6 +138,7 @@ class Feed {
 
   static void notify_readers(ReaderList& readers);
   FragmentCache& get_fragments(RenditionIndex rendition);
+  size_t find_fastest_output() const;
   void notify_all_readers();
   void handle_progress();
   void handle_divergence(BundleIndex index);
@@ -155,6 +157,9 @@ class Feed {
   std::optional<BundleIndex> requested_bundle_;
   std::optional<Recheck> recheck_;
   BundleRange advanced_range_;
+  /// How far precede_feed has found one session, and its last sequence numbers.
+  BundleIndex preceding_end_ = 0;
+  PerSource<std::optional<uint64_t>> preceding_sequences_;
   /// Of the renditions that browsers have read.
   std::map<RenditionIndex, FragmentCache> fragments_;
   MediaFormat format_ = MediaFormat::synthetic;

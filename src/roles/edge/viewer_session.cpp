@@ -20,15 +20,10 @@ constexpr Duration catch_up_timeout = default_timing.get_stall_timeout();
 constexpr Duration stall_timeout = 2 * default_timing.close_timeout;
 constexpr Duration closing_timeout = stall_timeout;
 
-/// Increases from each bundle to the next. Empty if the bundle is not cached, or has only captions.
 std::optional<SourceTime> find_bundle_timestamp(const BundleCache& cache, size_t output_index,
                                                 BundleIndex index) {
-  if (index < cache.get_first_index() || index >= cache.get_received_end(output_index)) return std::nullopt;
-  const BundleCache::Entry& entry = cache.get_entry(index);
-  if (const auto video = decode<BundleVideo>(entry.video); !video.frames.empty())
-    return video.frames.back().unit.timestamp;
-  const auto audio = decode<BundleAudio>(entry.get_audio(output_index));
-  return audio.packets.empty() ? std::nullopt : std::optional(audio.packets.front().unit.timestamp);
+  const std::optional<Unit> unit = cache.find_main_unit(output_index, index);
+  return unit ? std::optional(unit->timestamp) : std::nullopt;
 }
 
 }  // namespace

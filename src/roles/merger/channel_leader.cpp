@@ -30,7 +30,8 @@ void ChannelLeader::follow_entry(const ChannelEntry& entry) {
   is_interrupted_ = entry.is_interrupted;
   input_.follow_entry(entry);
   leases_.follow_entry(entry);
-  if (entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id) leases_.mark_continuation();
+  if (entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id)
+    leases_.mark_continuation();
   // A quorum lacks acknowledged units if both of their disks were rolled back.
   const auto& [video, audio] = state_.get_input().sources;
   outputs_.set_truncated(lacks_acknowledged_units(entry, {video.last_timestamp, audio.last_timestamp}));

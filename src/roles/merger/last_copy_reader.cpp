@@ -77,15 +77,17 @@ bool LastCopyReader::publish(const ChannelEntry& entry) {
   salvage_->is_provisional = entry.state == ChannelState::live && is_last_copy_provisional(entry);
   const EndRelease end{entry.is_interrupted && !has_stream_end_};
   const bool lacks_units = lacks_acknowledged_units(entry, last_timestamps_);
-  const bool has_committed_end = end_entry_.index != LogIndex{} && end_entry_.index <= log_.get_commit_index();
+  const bool has_committed_end =
+      end_entry_.index != LogIndex{} && end_entry_.index <= log_.get_commit_index();
   outputs_.set_truncated(
       (lacks_units && (entry.has_lost_majority || has_committed_end)) ||
       ((has_damage_ || is_partial_copy(entry, last_entry_.term, last_entry_.index)) && !has_stream_end_));
   // No leader has logged the operator's end. Unless this copy is known to be complete, viewers wait for one.
-  const bool is_complete_at_operator_end = entry.is_ended_by_operator && !lacks_units &&
-                                           entry.acknowledged_end != TimelineEnd{};
+  const bool is_complete_at_operator_end =
+      entry.is_ended_by_operator && !lacks_units && entry.acknowledged_end != TimelineEnd{};
   std::optional<EndRelease> live_salvage_end;
-  if (entry.has_lost_majority || ((has_stream_end_ || is_complete_at_operator_end) && !entry.is_interrupted)) {
+  if (entry.has_lost_majority ||
+      ((has_stream_end_ || is_complete_at_operator_end) && !entry.is_interrupted)) {
     live_salvage_end = end;
   } else if (entry.is_interrupted || entry.state == ChannelState::live) {
     live_salvage_end = EndRelease{true};

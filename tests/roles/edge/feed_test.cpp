@@ -36,5 +36,48 @@ TEST(FeedTest, EverySubscriptionAsksForTheDelayedHoldTimesUntilTheyArrive) {
   EXPECT_TRUE(feed.is_ended());
 }
 
+class PrecedingFeedTest : public testing::Test {
+ protected:
+  PrecedingFeedTest() {
+    for (Feed* item : {&feed, &successor})
+      item->handle_message(SubscribeAccepted{.languages = {"es"}, .playout_delay = 10s});
+    add_frame(successor, 200, 2s, 1s);
+  }
+
+  static void add_frame(Feed& target, uint64_t sequence, Duration timestamp, Duration hold_time = 10s) {
+    const BundleIndex index = target.get_cache()->get_video_end();
+    const BundleVideo video{{{.unit = {.sequence = sequence, .timestamp = SourceTime(timestamp)}}}};
+    target.handle_message(
+        EncodedVideoPart{.index = index, .hold_time = hold_time, .body = {encode_to_bytes(video)}});
+    target.handle_message(EncodedAudioPart{.index = index, .body = {encode_to_bytes(BundleAudio{})}});
+  }
+
+  BundleIndex count_released_bundles() {
+    feed.precede_feed(successor);
+    simulation.run_for(2s);
+    return feed.get_cache()->get_released_end(0);
+  }
+
+  Simulation simulation;
+  SimulatedRuntime& host = simulation.add_host("edge");
+  DurationHistogram gaps;
+  Feed feed{host, ChannelId{1}, std::nullopt, gaps};
+  Feed successor{host, ChannelId{3}, std::nullopt, gaps};
+};
+
+TEST_F(PrecedingFeedTest, FramesOfATakeoverKeepTheirDelay) {
+  add_frame(feed, 100, 1000ms);
+  EXPECT_EQ(count_released_bundles(), 1);
+  add_frame(feed, 101, 1033ms);
+  add_frame(feed, 0, 1066ms);
+  add_frame(feed, 1, 1100ms);
+  EXPECT_EQ(count_released_bundles(), 2);
+}
+
+TEST_F(PrecedingFeedTest, FramesThatAreNewerThanTheSuccessorKeepTheirDelay) {
+  add_frame(feed, 300, 10s);
+  EXPECT_EQ(count_released_bundles(), 0);
+}
+
 }  // namespace
 }  // namespace tracksplit
