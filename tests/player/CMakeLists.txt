@@ -1,4 +1,5 @@
 add_test(NAME player.units COMMAND node --test ${CMAKE_CURRENT_SOURCE_DIR}/stream_client_test.mjs
+                                   ${CMAKE_CURRENT_SOURCE_DIR}/frame_source_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/delay_controller_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/playback_steering_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/segment_prefetcher_test.mjs

@@ -3,63 +3,18 @@ import { afterEach, beforeEach, mock, test } from 'node:test';
 
 import { EdgeList } from '../../web/player/edge_list.js';
 import { StreamClient } from '../../web/player/stream_client.js';
+import { encodeInteger, encodeString, FakeWebSocket } from './fake_web_socket.mjs';
 
 const [UNAUTHORIZED, UNAVAILABLE, UNKNOWN_LANGUAGE, CURSOR_EXPIRED] = [8, 10, 12, 16];
 const KEYFRAME = 1;
 let sockets, events, client, isHttpReachable;
 
-const encodeInteger = (size, value) => Array.from({ length: size }, (_, index) => Number(BigInt(value) >> BigInt(8 * index) & 255n));
-const encodeList = (elements) => [...encodeInteger(4, elements.length), ...elements.flat()];
-const encodeString = (text) => encodeList([...Buffer.from(text)]);
-
-// The test plays the edge.
-globalThis.WebSocket = class {
-  isClosed = false;
-
+globalThis.WebSocket = class extends FakeWebSocket {
   constructor(url) {
-    this.request = { host: url.host, ...Object.fromEntries(url.searchParams) };
+    super(url);
     sockets.push(this);
   }
-
-  close() { this.isClosed = true; }
-
-  sendMessage(type, ...fields) {
-    const body = fields.flat();
-    this.onmessage?.({ data: new Uint8Array([...encodeInteger(4, body.length), 1, 0, type, 0, ...body]).buffer });
-  }
-
-  acceptRequest(nextBundle, incarnation = 7) {
-    mock.timers.tick(1);
-    this.onopen();
-    this.sendMessage(21, encodeInteger(8, incarnation), encodeInteger(8, nextBundle), 1, encodeInteger(8, 0));
-    const edges = ['a', 'b', 'c'].filter((host) => host !== this.request.host);
-    this.sendMessage(30, encodeString('original'), encodeString('en'), encodeList([]), encodeList(edges.map(encodeString)));
-    this.sendMessage(31, 1, ...['mp4a.40.2', '', ''].map(encodeString), encodeInteger(4, 48000));
-    return this;
-  }
-
-  sendBundles(...indexes) {
-    for (const index of indexes) this.sendMessage(22, encodeInteger(8, index), encodeInteger(12, 0));
-  }
-
-  sendFrame(index, timeMs) {
-    const frame = [...encodeInteger(10, 0), ...encodeInteger(8, 1000 * timeMs), ...encodeInteger(21, 0)];
-    this.sendMessage(22, encodeInteger(8, index), encodeInteger(8, 0), encodeList([frame]));
-  }
-
-  sendVideo(index, flags) {
-    this.sendMessage(33, encodeInteger(8, index), encodeInteger(8, 0), encodeList([[flags, ...encodeInteger(12, 0)]]));
-  }
-
-  sendRendition(rendition, roundTripMs = 0) {
-    this.sendMessage(25, rendition, encodeInteger(8, 1000 * roundTripMs));
-  }
-
-  sendError(code, redirect = '', text = '') {
-    this.sendMessage(1, encodeInteger(2, code), encodeString(text), encodeInteger(8, 0), encodeString(redirect));
-  }
 };
-
 globalThis.fetch = async () => (isHttpReachable ? { status: 404 } : Promise.reject(new TypeError('no route')));
 performance.now = () => Date.now();
 

@@ -41,7 +41,14 @@ test('a second destroy leaves the media of the next player alone', () => {
   secondPlayer.destroy();
 });
 
-for (const [text, expectedSource] of [['an operator has stopped this channel', undefined], ['the token has expired', PLAYLIST_URL]]) {
+for (const [text, expectedState] of [
+  ['an operator has stopped this channel', 'stopped'],
+  // The edge checks the token first, so these refusals hide a stop.
+  ['the token has expired', 'token-expired'],
+  ['the token has been revoked', 'token-revoked'],
+  ['a proxy forbids the request', 'paused'],
+]) {
+  const expectedSource = expectedState === 'paused' ? PLAYLIST_URL : undefined;
   test(`a paused player ${expectedSource ? 'keeps' : 'discards'} its picture if ${text}`, async () => {
     const player = startPlayer();
     video.paused = true;
@@ -53,7 +60,7 @@ for (const [text, expectedSource] of [['an operator has stopped this channel', u
     // The element fails to load the playlist of a stopped channel.
     video.dispatchEvent(new Event('error'));
     await advanceTime(1000);
-    assert.deepEqual([player.state, video.src], [expectedSource ? 'paused' : 'stopped', expectedSource]);
+    assert.deepEqual([player.state, video.src], [expectedState, expectedSource]);
     player.destroy();
   });
 }

@@ -159,7 +159,11 @@ export class FrameSource {
       return { name, spokenLanguage: isUntranslated ? undefined : name };
     });
     // A page that rebuilds its menu for each new list would otherwise close it at every hedge.
-    if (JSON.stringify(languages) !== JSON.stringify(this.languages)) this.languages = languages;
+    if (JSON.stringify(languages) !== JSON.stringify(this.languages)) {
+      this.languages = languages;
+      // The client has dropped the viewer's language if an earlier show lacked it.
+      if (this.language !== language) this.applySettings();
+    }
     this.#listener.onChange();
   }
 

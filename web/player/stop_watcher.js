@@ -1,4 +1,4 @@
-// Tells a paused player, which has no connection, that an operator has stopped its channel.
+// Tells a paused player, which has no connection, that an operator has stopped its channel or that its token is refused.
 
 import { makeChannelUrl } from './source.js';
 
@@ -20,7 +20,8 @@ export function watchForStop(settings, edges, onStop) {
     try {
       const response = await fetch(makeChannelUrl(settings, 'access', addresses[failureCount % addresses.length]),
         { cache: 'no-store', signal: AbortSignal.timeout(POLL_INTERVAL_MS) });
-      if ((await response.text()).includes('stopped') && response.status === 403 && isActive) onStop();
+      // The edge checks the token first, so a refused token would hide a stop.
+      if (/stopped|token/.test(await response.text()) && response.status === 403 && isActive) onStop();
     } catch {
       ++failureCount;
     }

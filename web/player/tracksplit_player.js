@@ -159,7 +159,7 @@ export class TracksplitPlayer extends EventTarget {
     // Between two shows there is nothing to pause, and the source must keep waiting.
     if (this.#problem && this.#problem !== 'reconnecting') return;
     this.#source.stopLoading();
-    // A new source discards the picture, reports the stop and waits for the next show.
+    // A new source discards the picture and reports the cause. After a stop, it waits for the next show.
     this.#endStopWatch ??= watchForStop(this.#settings, this.#edges, () => this.playLive());
     this.#problem = null;
     this.#setPlaybackState('paused');
