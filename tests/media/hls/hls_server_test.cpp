@@ -235,6 +235,13 @@ TEST_F(HlsServerTest, StopRemovesEveryProtectedFileAtOnce) {
   EXPECT_THAT(fetch_url("/live/news/7/video/segment-6.m4s"), StartsWith("HTTP/1.1 410 "));
 }
 
+TEST_F(HlsServerTest, StopOfAnEndedStreamOutlastsItsDirectoryEntry) {
+  ASSERT_THAT(fetch_url("/live/news/7/video/segment-6.m4s"), StartsWith("HTTP/1.1 200 "));
+  server.set_access_rules({.stopped_incarnations = {incarnation}});
+  server.set_access_rules({});
+  EXPECT_THAT(fetch_url("/live/news/7/video/segment-6.m4s"), StartsWith("HTTP/1.1 410 "));
+}
+
 TEST_F(HlsServerTest, BlockingReloadAndHintedPartWaitForThePart) {
   ASSERT_THAT(fetch_url("/live/news/7/video/playlist.m3u8"),
               HasSubstr(R"(TYPE=PART,URI="part-26533333.m4s)"));
