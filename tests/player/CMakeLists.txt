@@ -4,6 +4,7 @@ add_test(NAME player.units COMMAND node --test ${CMAKE_CURRENT_SOURCE_DIR}/strea
                                    ${CMAKE_CURRENT_SOURCE_DIR}/playback_steering_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/segment_prefetcher_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/hls_continuity_test.mjs
+                                   ${CMAKE_CURRENT_SOURCE_DIR}/hls_source_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/hls_replays_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/media_writer_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/tracksplit_player_test.mjs)

@@ -17,6 +17,8 @@ import { getTokenProblem, makeChannelUrl, MediaSourceClass, MIN_SEEK_DISTANCE_S,
 /** @type {Record<number, Problem>} */
 const PROBLEMS_BY_STATUS = { 404: 'offline', 410: 'stopped', 415: 'unplayable' };
 const POLL_TIMEOUT_MS = 10_000;
+// The longest wait for an ended playlist's last frames while its successor is live.
+const MAX_PLAYOUT_MS = 2000;
 
 /** @param {{name: string}} track */
 function getOutputName(track) {
@@ -246,14 +248,23 @@ export class HlsSource {
       if (!response) this.#checkEdge();
       if (response?.status === 503) this.#tryOtherEdge(attempt);
       const playlistUrl = response?.ok && new URL(text.trim().split('\n').pop() ?? '', response.url).href;
-      if (attempt > 0 && playlistUrl && !endedPlaylistUrls?.includes(playlistUrl)) return this.#listener.onRestart();
+      if (playlistUrl && !endedPlaylistUrls?.includes(playlistUrl)) {
+        if (attempt > 0) return this.#listener.onRestart();
+        if (endedPlaylistUrls) return this.#restartAtPlaylistEnd();
+      }
       const problem = response?.status === 403 ? getTokenProblem(text) : PROBLEMS_BY_STATUS[response?.status ?? 0] ?? 'reconnecting';
       // hls.js would attach its media again, and load it from the browser's cache.
       if (problem === 'stopped') this.#destroyHls();
-      this.#listener.onProblem(endedPlaylistUrls && ['offline', 'reconnecting'].includes(problem) ? 'ended' : problem);
+      this.#listener.onProblem(endedPlaylistUrls && (response?.ok || problem === 'offline') ? 'ended' : problem);
       if (!this.#video.src) this.hls?.stopLoad();
       await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS * (1 + Math.random())));
     }
+  }
+
+  /** The element fires no `ended` if the last part is a gap. */
+  #restartAtPlaylistEnd() {
+    const remainingMs = 1000 * (this.#playlists.video.edge - this.#video.currentTime);
+    setTimeout(() => this.#loading.signal.aborted || this.#listener.onRestart(), Math.min(remainingMs, MAX_PLAYOUT_MS));
   }
 
   /** @param {Hls} hls */

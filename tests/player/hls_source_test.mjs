@@ -1,0 +1,73 @@
+// The source imports hls.js from its own directory, so the test runs a copy of the player beside an empty hls.min.js.
+
+import assert from 'node:assert/strict';
+import { EventEmitter, once } from 'node:events';
+import { cpSync, mkdtempSync, rmSync, writeFileSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { fileURLToPath } from 'node:url';
+import { afterEach, beforeEach, mock, test } from 'node:test';
+
+const directory = mkdtempSync(`${tmpdir()}/player-`);
+process.on('exit', () => rmSync(directory, { recursive: true }));
+cpSync(fileURLToPath(new URL('../../web/player', import.meta.url)), directory, { recursive: true });
+writeFileSync(`${directory}/package.json`, '{"type": "module"}');
+writeFileSync(`${directory}/hls.min.js`, '');
+
+const names = new Proxy({}, { get: (_, name) => name });
+globalThis.MediaSource = class {};
+globalThis.Hls = class extends EventEmitter {
+  static Events = names;
+  static ErrorDetails = names;
+  static DefaultConfig = { loader: class {} };
+  levels = [{ uri: 'http://a/live/news/7/video/playlist.m3u8' }];
+
+  trigger() {}
+  attachMedia() {}
+  loadSource() {}
+  stopLoad() {}
+};
+const { EdgeList } = await import(`${directory}/edge_list.js`);
+const { HlsSource } = await import(`${directory}/hls_source.js`);
+
+async function advanceTime(durationMs) {
+  for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 50) {
+    await new Promise(setImmediate);
+    mock.timers.tick(50);
+  }
+  await new Promise(setImmediate);
+}
+
+/** The playlist of incarnation 7 ends 500 ms after the element's position. Returns the calls of the listener. */
+async function endPlaylist(status, incarnation) {
+  globalThis.fetch = async (url) => (url.pathname.endsWith('index.m3u8')
+    ? { status, ok: status === 200, url: url.href, text: async () => `${incarnation}/video/playlist.m3u8\n` }
+    : { status: 404 });
+  const [events, attachment] = [[], new EventEmitter()];
+  const settings = { channel: 'news', origin: 'http://a/' };
+  const video = Object.assign(new EventTarget(), { src: 'blob:', currentTime: 15.5 });
+  const source = new HlsSource(video, settings, new EdgeList(settings), {
+    onAttach: () => attachment.emit('attach'), onProblem: (problem) => events.push(problem), onRestart: () => events.push('restart'),
+  });
+  await once(attachment, 'attach');
+  source.hls.emit('LEVEL_LOADED', '', { details: { live: false, edge: 16 } });
+  return events;
+}
+
+beforeEach(() => mock.timers.enable({ apis: ['setTimeout', 'setInterval'] }));
+afterEach(() => mock.timers.reset());
+
+test('plays an ended playlist out, and then its successor, without reporting an end', async () => {
+  const events = await endPlaylist(200, 8);
+  await advanceTime(450);
+  assert.deepEqual(events, []);
+  await advanceTime(50);
+  assert.deepEqual(events, ['restart']);
+});
+
+for (const [status, expectedProblem] of [[200, 'ended'], [404, 'ended'], [503, 'reconnecting']]) {
+  test(`reports ${expectedProblem} after an ended playlist without a successor, with status=${status}`, async () => {
+    const events = await endPlaylist(status, 7);
+    await advanceTime(5000);
+    assert.deepEqual([...new Set(events)], [expectedProblem]);
+  });
+}
