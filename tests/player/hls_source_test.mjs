@@ -18,6 +18,7 @@ globalThis.MediaSource = class {};
 globalThis.Hls = class extends EventEmitter {
   static Events = names;
   static ErrorDetails = names;
+  static ErrorTypes = names;
   static DefaultConfig = { loader: class {} };
   levels = [{ uri: 'http://a/live/news/7/video/playlist.m3u8' }];
 
@@ -25,6 +26,7 @@ globalThis.Hls = class extends EventEmitter {
   attachMedia() {}
   loadSource() {}
   stopLoad() {}
+  startLoad = mock.fn();
 };
 const { EdgeList } = await import(`${directory}/edge_list.js`);
 const { HlsSource } = await import(`${directory}/hls_source.js`);
@@ -37,8 +39,8 @@ async function advanceTime(durationMs) {
   await new Promise(setImmediate);
 }
 
-/** The playlist of incarnation 7 ends 500 ms after the element's position. Returns the calls of the listener. */
-async function endPlaylist(status, incarnation) {
+/** The source plays incarnation 7. The arguments are the answer to index.m3u8, and `events` are the calls of the listener. */
+async function startSource(status, incarnation) {
   globalThis.fetch = async (url) => (url.pathname.endsWith('index.m3u8')
     ? { status, ok: status === 200, url: url.href, text: async () => `${incarnation}/video/playlist.m3u8\n` }
     : { status: 404 });
@@ -49,12 +51,25 @@ async function endPlaylist(status, incarnation) {
     onAttach: () => attachment.emit('attach'), onProblem: (problem) => events.push(problem), onRestart: () => events.push('restart'),
   });
   await once(attachment, 'attach');
-  source.hls.emit('LEVEL_LOADED', '', { details: { live: false, edge: 16 } });
+  return { hls: source.hls, events };
+}
+
+/** The playlist ends 500 ms after the element's position. */
+async function endPlaylist(status, incarnation) {
+  const { hls, events } = await startSource(status, incarnation);
+  hls.emit('LEVEL_LOADED', '', { details: { live: false, edge: 16 } });
   return events;
 }
 
 beforeEach(() => mock.timers.enable({ apis: ['setTimeout', 'setInterval'] }));
 afterEach(() => mock.timers.reset());
+
+test('resumes with its buffer after a playlist of a stalled output has timed out', async () => {
+  const { hls, events } = await startSource(200, 7);
+  hls.emit('ERROR', '', { type: 'NETWORK_ERROR', details: 'SUBTITLE_TRACK_LOAD_TIMEOUT', fatal: true });
+  await advanceTime(5000);
+  assert.deepEqual([events, hls.startLoad.mock.callCount()], [[], 1]);
+});
 
 test('plays an ended playlist out, and then its successor, without reporting an end', async () => {
   const events = await endPlaylist(200, 8);
