@@ -58,7 +58,10 @@ class VideoPackager final : public Packager {
       if (has_new_frame(bundle)) part.flags |= bundle.video.frames.back().unit.flags;
       if (&bundle == &input.bundles.front()) describe_start(input, part);
     }
-    if (state_ == State::decodable && input.span.end - video_end_ >= min_filled_pause) hold_picture(input);
+    if (state_ == State::decodable && input.span.end - video_end_ >= min_filled_pause) {
+      hold_picture(input);
+      part.flags |= unit_flags::repeated;
+    }
     if (state_ == State::awaiting_keyframe && input.bundles.empty()) {
       const Duration middle = input.span.start + (input.span.end - input.span.start) / 2;
       add_black_frame(0, {input.span.start, middle});

@@ -227,6 +227,13 @@ TEST_F(RenditionTest, LastPictureStaysInAPauseAndNoFrameIsLost) {
   }
 }
 
+TEST_F(RenditionTest, PictureThatThePackagerRepeatsIsMarked) {
+  bundles = generate_bundles(directory, 4, "-bf 0 -g 60");
+  EXPECT_THAT(write_playlist(Kind::video), testing::Not(testing::HasSubstr("repeated")));
+  for (Bundle& bundle : std::span(bundles).subspan(30, 30)) bundle.video.frames.clear();
+  EXPECT_THAT(write_playlist(Kind::video), testing::HasSubstr("X-CONTENT=\"repeated\""));
+}
+
 TEST_F(RenditionTest, PauseAmongBFramesLeavesTheOtherFramesIntact) {
   const std::vector<Bundle> original = bundles = generate_bundles(directory, 2, "-bf 3 -b_strategy 0 -g 60");
   const std::vector<DecodedFrame> expected_frames = decode_track(Kind::video);

@@ -97,5 +97,26 @@ INSTANTIATE_TEST_SUITE_P(Loads, SaturatedPoolTest,
                              "SmallLanes", 12, 17, {.cpu = 41'300us, .decode_cpu = 200us}, 1'300us}),
                          [](const auto& test) { return test.param.name; });
 
+using SlowStageTest = ScriptedRunTest;
+
+TEST_F(SlowStageTest, VideoStageThatBarelyReachesRealTimeRecoversAfterAPauseOfAllProcessors) {
+  plan.cluster.policy.pipelines = {make_synthetic_pipeline()};
+  StageConfig& stage = plan.cluster.policy.pipelines.front().stages.front().config;
+  stage = make_synthetic_stage_config({.cpu = 33ms, .decode_cpu = 15ms, .startup = 500ms});
+  // Admission would refuse the true cost.
+  stage.cpu_per_unit = 20ms;
+  plan.workloads.front().source.keyframe_interval = 2s;
+  start_run();
+  for (SimulatedNode* node : get_cluster().list_nodes(Role::video_processor)) node->host.pause();
+  run_for(5s);
+  for (SimulatedNode* node : get_cluster().list_nodes(Role::video_processor)) node->host.resume();
+  run_for(10s);
+  const auto raw_bundle_count = get_live_viewer().raw_bundle_count;
+  EXPECT_GT(raw_bundle_count, 0);
+  run_for(10s);
+  EXPECT_EQ(get_live_viewer().raw_bundle_count, raw_bundle_count);
+  expect_live_viewer(2s);
+}
+
 }  // namespace
 }  // namespace tracksplit
