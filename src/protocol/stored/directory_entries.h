@@ -165,6 +165,8 @@ struct ChannelEntry {
   ChannelId salvage_incarnation = ChannelId::none;
   /// What the ingests had acknowledged when they left this incarnation. A last copy without it is partial.
   TimelineEnd acknowledged_end;
+  /// Where backups wait to take over. With `unconfirmed_predecessor`: those that may still reach its leader.
+  std::vector<NodeId> backup_ingests;
 
   /// Whether a viewer of `earlier`, an incarnation of the same name, can move here without a step back in
   /// time.
@@ -260,6 +262,8 @@ struct ChannelReport {
   std::optional<ParameterResult> parameter_result;
   /// With is_ended: why the cluster has ended the stream; empty if the publisher or an operator has.
   std::string end_reason;
+  /// With timeline_limit, the value for the entry.
+  std::vector<NodeId> backup_ingests;
 
   bool operator==(const ChannelReport&) const = default;
 };

@@ -33,6 +33,8 @@ constexpr Duration overlap_timeout = silence_timeout / 2;
 constexpr Duration min_backlog = 250ms;
 /// A replica that lacks more source time of the acknowledged units is outdated.
 constexpr Duration max_replica_lag = 1s;
+/// A waiting backup repeats its request far more often.
+constexpr Duration backup_timeout = default_timing.close_timeout;
 
 Source get_other_source(Source source) { return source == Source::video ? Source::audio : Source::video; }
 
@@ -137,7 +139,7 @@ void InputStream::open_input(Link& link, const OpenInput& message) {
   } else if (message.is_backup && !message.has_timestamp_offset &&
              (input_.session_id != 0 || timeline_.floor) &&
              !takeover_.allows_takeover(runtime_.get_observed_time())) {
-    last_backup_request_time_ = runtime_.get_observed_time();
+    last_backup_request_time_ = backup_request_times_[link.get_peer()] = runtime_.get_observed_time();
     if (message.has_new_input) takeover_.record_backup_input(*last_backup_request_time_);
     return link.send(InputOccupied{message.stream, takeover_.is_takeover_near(*last_backup_request_time_),
                                    has_backlog() || takeover_.is_session_silent(*last_backup_request_time_)});
@@ -304,7 +306,7 @@ bool InputStream::is_successor_waiting() const {
 bool InputStream::is_session_confirmed() const {
   if (timeline_.unconfirmed_predecessor == ChannelId::none) return true;
   const auto& [video, audio] = timeline_.previous_end.last_timestamps;
-  return interrupted_session_ && interrupted_session_->session_id == timeline_.session_id &&
+  return !timeline_.has_backup && interrupted_session_ && interrupted_session_->session_id == timeline_.session_id &&
          std::max(video, audio) >= interrupted_session_->last_timestamp - max_replica_lag;
 }
 
@@ -578,6 +580,11 @@ void InputStream::end_stream() {
 void InputStream::follow_entry(const ChannelEntry& entry) {
   if (entry.session_id != timeline_.session_id) references_ = {};
   pause_timer_.follow_hold_version(entry.hold_version);
+  // The backups of the previous leader are about to ask this one.
+  if (!std::exchange(has_entry_, true)) {
+    for (const NodeId ingest : entry.backup_ingests)
+      backup_request_times_[ingest] = runtime_.get_observed_time();
+  }
   timeline_ = {.is_continuation = entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id,
                .is_interrupted = entry.is_interrupted,
                .expects_publisher =
@@ -587,6 +594,7 @@ void InputStream::follow_entry(const ChannelEntry& entry) {
                .session_id = entry.session_id,
                .timestamp_offset = entry.timestamp_offset,
                .unconfirmed_predecessor = entry.unconfirmed_predecessor,
+               .has_backup = !entry.backup_ingests.empty(),
                .previous_end = entry.previous_end};
   if (is_replaced_in_predecessor(input_.session_id))
     disconnect_ingest(ErrorCode::replaced, "another publisher has taken the channel over");
@@ -607,6 +615,9 @@ void InputStream::describe_timeline(ChannelReport& report) const {
       find_reservation_end(*std::max(get_last_timestamp(), unreserved_timestamp_)) + timeline_reservation;
   report.session_id = input_.session_id;
   report.timestamp_offset = input_.timestamp_offset;
+  for (const auto& [ingest, time] : backup_request_times_) {
+    if (runtime_.get_observed_time() - time < backup_timeout) report.backup_ingests.push_back(ingest);
+  }
 }
 
 }  // namespace tracksplit

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "adapters/links/link_pool.h"
 #include "base/core/reference_frames.h"
@@ -94,6 +95,7 @@ class InputStream {
     uint64_t session_id = 0;
     Duration timestamp_offset{};
     ChannelId unconfirmed_predecessor = ChannelId::none;
+    bool has_backup = false;
     TimelineEnd previous_end;
   };
   /// An earlier connection of the current session.
@@ -207,6 +209,9 @@ class InputStream {
   Timing link_timing_;
   TakeoverPolicy takeover_;
   std::optional<Instant> last_backup_request_time_;
+  /// The same by ingest; see ChannelEntry::backup_ingests.
+  std::map<NodeId, Instant> backup_request_times_;
+  bool has_entry_ = false;
 };
 
 }  // namespace tracksplit

@@ -1,4 +1,5 @@
 #include "base/core/checksum.h"
+#include "protocol/client/backup_messages.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {
@@ -17,9 +18,10 @@ class TimelineHandoverTest : public ScriptedRunTest {
 
   TimelineHandoverTest() { plan.cluster.node_counts[Role::merger] = 5; }
 
-  Client& connect_client(const PublisherSession& session, ChannelId lost_incarnation = ChannelId::none) {
+  Client& connect_client(const PublisherSession& session, ChannelId lost_incarnation = ChannelId::none, bool is_backup = false) {
+    const std::vector<SimulatedNode*> ingests = get_cluster().list_nodes(Role::ingest);
     Client& client = clients.emplace_back(Client{get_workload().get_viewer_host().connect(
-        get_cluster().list_nodes(Role::ingest).front()->get_client_address())});
+        (is_backup ? ingests.back() : ingests.front())->get_client_address())});
     client.connection->set_handlers(
         {.on_frame =
              [&client](const Frame& frame) {
@@ -30,10 +32,11 @@ class TimelineHandoverTest : public ScriptedRunTest {
                dispatch_frame<Error>(frame, [&](const Error& error) { client.error = error.code; });
              },
          .on_close = [](const std::string&) {}});
+    if (is_backup) client.connection->send(PublishAsBackup{});
     client.connection->send(PublishRequest{.channel = {.name = "talk", .rates = {.audio = {20ms, 16}}},
                                            .session = session,
                                            .lost_incarnation = lost_incarnation});
-    EXPECT_TRUE(run->get_simulation().run_until([&] { return client.accepted || client.error; }, 10s));
+    EXPECT_TRUE(run->get_simulation().run_until([&] { return is_backup || client.accepted || client.error; }, 10s));
     return client;
   }
 
@@ -115,6 +118,25 @@ class TimelineHandoverTest : public ScriptedRunTest {
     run_for(4s);
   }
 
+  /// Two replicas are cut off while session 1 publishes and session 2, which is returned, waits as a backup.
+  Client& lose_majority_beside_backup(bool is_backup_cut_off) {
+    plan.cluster.node_counts[Role::ingest] = 2;
+    start_run();
+    Client& primary = connect_client({.id = 1});
+    incarnation = primary.accepted.value().incarnation;
+    send_packets(primary, 0, 0s, 10);
+    Client& backup = connect_client({.id = 2}, ChannelId::none, true);
+    send_packets(primary, 10, 200ms, packet_count - 10);
+    std::set<NodeId> minority{list_replica_ids()[0], list_replica_ids()[1]};
+    if (is_backup_cut_off) minority.insert(get_cluster().list_nodes(Role::ingest).back()->data.id);
+    for (const NodeId id : minority) {
+      for (SimulatedNode& node : get_cluster().get_nodes()) {
+        if (!minority.contains(node.data.id)) get_network().partition(get_cluster().find_node(id)->host, node.host);
+      }
+    }
+    return backup;
+  }
+
   static constexpr uint64_t packet_count = 100;
   ChannelId incarnation = ChannelId::none;
   std::deque<Client> clients;
@@ -143,6 +165,24 @@ TEST_F(TimelineHandoverTest, IngestAloneDoesNotRuleOutATakeover) {
   send_packets(client, packet_count, 2s);
   EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
   EXPECT_GT(client.progress.timestamp_offset, timeline_reservation);
+}
+
+TEST_F(TimelineHandoverTest, SessionStartsAtTheFloorIfABackupIsCutOffWithTheMajority) {
+  const Client& backup = lose_majority_beside_backup(true);
+  const Client& client = continue_session(1);
+  send_packets(backup, 0, 0s);
+  ASSERT_EQ(backup.progress.next_sequence.audio, packet_count);
+  send_packets(client, packet_count, 2s);
+  EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
+  EXPECT_GT(client.progress.timestamp_offset, timeline_reservation);
+}
+
+TEST_F(TimelineHandoverTest, SessionKeepsItsOffsetIfTheBackupIsNotCutOff) {
+  lose_majority_beside_backup(false).connection.reset();
+  const Client& client = continue_session(1);
+  send_packets(client, packet_count, 2s);
+  EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
+  EXPECT_EQ(client.progress.timestamp_offset, 0s);
 }
 
 TEST_F(TimelineHandoverTest, SessionCannotGoBackInTime) {

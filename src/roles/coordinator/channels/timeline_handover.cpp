@@ -15,18 +15,24 @@ bool sends_timeline_end(const ClusterState& state, NodeId merger) {
   return node == nullptr || node->protocol_version >= 4;
 }
 
+bool may_be_cut_off(const ClusterState& state, NodeId node) {
+  return state.get_view().find_node(node) != nullptr &&
+         (!state.get_status(node).is_connected || state.get_status(node).is_suspected);
+}
+
 }  // namespace
 
 void extend_timeline(ClusterState& state, ChannelEntry channel, const ChannelReport& report) {
   if (report.timeline_limit <= channel.timeline_limit && report.session_id == channel.session_id &&
       report.timestamp_offset == channel.timestamp_offset &&
-      channel.unconfirmed_predecessor == ChannelId::none)
+      channel.unconfirmed_predecessor == ChannelId::none && report.backup_ingests == channel.backup_ingests)
     return;
   channel.timeline_limit = std::max(channel.timeline_limit, report.timeline_limit);
   channel.previous_end.add_replaced_session(std::exchange(channel.session_id, report.session_id));
   std::erase(channel.previous_end.replaced_session_ids, report.session_id);
   channel.timestamp_offset = report.timestamp_offset;
   channel.unconfirmed_predecessor = ChannelId::none;
+  channel.backup_ingests = report.backup_ingests;
   state.put_channel(std::move(channel));
 }
 
@@ -39,8 +45,11 @@ void inherit_timeline(const ClusterState& state, ChannelEntry& successor, const 
   if (predecessor.unconfirmed_predecessor != ChannelId::none) return;
   successor.session_id = predecessor.session_id;
   successor.timestamp_offset = predecessor.timestamp_offset;
-  if (!has_current_report(state, predecessor) &&
-      std::ranges::all_of(predecessor.replicas, std::bind_front(sends_timeline_end, std::cref(state))))
+  // A backup that is cut off together with the majority takes the old log over, and moves its timeline on.
+  std::ranges::copy_if(predecessor.backup_ingests, std::back_inserter(successor.backup_ingests),
+                       std::bind_front(may_be_cut_off, std::cref(state)));
+  if (!successor.backup_ingests.empty() || (!has_current_report(state, predecessor) &&
+      std::ranges::all_of(predecessor.replicas, std::bind_front(sends_timeline_end, std::cref(state)))))
     successor.unconfirmed_predecessor = predecessor.id;
 }
 
