@@ -65,6 +65,8 @@ struct OpenInput {
   bool has_new_input = false;
   /// Opens nothing. The leader answers with channel_ended if the input has ended, or else invalid_request.
   bool is_probe = false;
+  /// An operator has set the playout delay, so it counts from each unit's arrival at the ingest.
+  bool is_delay_enforced = false;
 };
 
 /// Answers the OpenInput of a backup while another session is sending units. The ingest asks again.
@@ -79,8 +81,11 @@ struct InputOccupied {
 
 struct InputUnit {
   static constexpr MessageType type = 311;
+  static constexpr size_t base_field_count = 2;
   StreamKey stream;
   Unit unit;
+  /// With OpenInput::is_delay_enforced: how long the unit has waited in the ingest.
+  Duration age{};
 };
 
 /// One frame of the group of pictures that a session last sent to a lost incarnation, in order. It lets the

@@ -335,8 +335,7 @@ void FeedPool::correct_release_times(Route& route) {
   const ChannelEntry* channel = directory_.find_channel(feed.get_channel());
   const ChannelEntry* successor = directory_.find_channel(feed.get_status().successor);
   if (channel != nullptr && successor != nullptr && successor->state != ChannelState::starting &&
-      channel->session_id != 0 && successor->session_id == channel->session_id &&
- successor->unconfirmed_predecessor == ChannelId::none && successor->timestamp_offset == channel->timestamp_offset)
+      channel->session_id != 0 && successor->session_id == channel->session_id)
     feed.precede_feed(get_live_feed(*successor, false));
 }
 

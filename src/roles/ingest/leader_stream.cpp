@@ -11,7 +11,7 @@ void LeaderStream::open(Link& link, uint64_t serial) {
   key_.serial = serial;
   is_answered_ = false;
   link.send(OpenInput{key_, session_, has_timestamp_offset_, is_backup_, is_continuation_,
-                      std::exchange(has_new_input_, false), is_probe_});
+                      std::exchange(has_new_input_, false), is_probe_, is_delay_enforced_});
   for (const Unit& frame : references_) link.send(ReferenceFrame{{key_.channel}, session_.id, frame});
   deferred_units_.clear();
   window_.for_each([&](const Unit& unit) { deferred_units_.push_back(unit); });
@@ -134,8 +134,10 @@ void LeaderStream::flush_messages() {
 
 size_t LeaderStream::send_deferred_units(size_t max_count) {
   const size_t count = std::min(max_count, deferred_units_.size());
-  for (size_t index = 0; index < count; ++index, deferred_units_.pop_front())
-    send_to_leader({key_, std::move(deferred_units_.front())});
+  for (size_t index = 0; index < count; ++index, deferred_units_.pop_front()) {
+    const Duration age = is_delay_enforced_ ? get_age(deferred_units_.front()) : 0us;
+    send_to_leader({key_, std::move(deferred_units_.front()), age});
+  }
   if (has_deferred_units()) return count;
   if (std::exchange(is_suspension_due_, false)) send_suspension(discarded_end_, suspension_reason_);
   if (std::exchange(is_end_due_, false)) link_->send(EndInput{key_, end_reason_});
@@ -155,8 +157,10 @@ size_t LeaderStream::count_units_in(Duration duration) const {
 }
 
 Duration LeaderStream::get_deferred_time() const {
-  if (deferred_units_.empty() || is_holding_units()) return 0us;
-  const Unit& unit = deferred_units_.front();
+  return deferred_units_.empty() || is_holding_units() ? 0us : get_age(deferred_units_.front());
+}
+
+Duration LeaderStream::get_age(const Unit& unit) const {
   return runtime_.now() -
          std::ranges::lower_bound(unit_times_[unit.source], unit.sequence, {}, &UnitTime::sequence)->time;
 }

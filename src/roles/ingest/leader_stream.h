@@ -34,6 +34,8 @@ class LeaderStream {
   void record_new_input() { has_new_input_ = true; }
   /// See OpenInput::is_probe.
   void mark_as_probe() { is_probe_ = true; }
+  /// See OpenInput::is_delay_enforced.
+  void enforce_delay() { is_delay_enforced_ = true; }
   void send_unit(Unit unit);
   /// Passes on a repeated unit if it is a frame from before the session's first in this incarnation, which
   /// the leader may need in order to decode that one.
@@ -107,6 +109,8 @@ class LeaderStream {
 
   void send_to_leader(const InputUnit& message);
   void flush_messages();
+  /// `unit` must be in the window.
+  Duration get_age(const Unit& unit) const;
   void send_suspension(const PerSource<uint64_t>& end_sequence, const std::string& reason);
 
   const Runtime& runtime_;
@@ -118,6 +122,7 @@ class LeaderStream {
   bool is_continuation_;
   bool has_new_input_ = false;
   bool is_probe_ = false;
+  bool is_delay_enforced_ = false;
   Link* link_ = nullptr;
   UnitWindow window_;
   RetainedUnits retained_units_;

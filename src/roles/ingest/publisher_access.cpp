@@ -30,6 +30,7 @@ std::optional<Error> PublisherAccess::authorize_request(PublishRequest& request,
                  .message = "this ingest has not received the channel's settings yet"};
   request.channel.policy_settings = find_policy_settings(request);
   const OperatorSettings created = find_operator_settings(request);
+  is_delay_enforced_ = created.settings.playout_delay > 0us || verdict_.grant.settings.playout_delay > 0us;
   if (!verdict_.grant.is_unrestricted)
     return restrict_request(request.channel, created, find_broadcast_config(request));
   const ChannelSettings settings =

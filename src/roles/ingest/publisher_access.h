@@ -31,6 +31,8 @@ class PublisherAccess {
   /// Refuses declared or measured rates that the token does not allow.
   std::optional<Error> check_rates(const PerSource<SourceRate>& rates) const;
   const PerSource<uint32_t>& get_max_kbps() const { return max_kbps_; }
+  /// The grant or `channel create` has set a playout delay.
+  bool is_delay_enforced() const { return is_delay_enforced_; }
 
  private:
   /// The ingest has just started, and cannot know yet what an operator has set for the channel.
@@ -49,6 +51,7 @@ class PublisherAccess {
   TokenVerdict verdict_;
   /// Only `channel create` allows the token the pipeline of its request.
   bool needs_created_pipeline_ = false;
+  bool is_delay_enforced_ = false;
   PerSource<uint32_t> max_kbps_{UINT32_MAX, UINT32_MAX};
   Duration min_unit_interval_{};
 };

@@ -185,6 +185,7 @@ void PublisherConnection::attach_channel(ChannelId channel) {
   set_state(State::awaiting_leader);
   stream_.emplace(context_.runtime, channel, request_, is_backup_, is_continuation_);
   if (conflict_) stream_->mark_as_probe();
+  if (access_.is_delay_enforced()) stream_->enforce_delay();
   outage_monitor_.record_progress(context_.runtime.get_observed_time());
   context_.connections_by_channel.emplace(channel, id_);
   context_.leaders.track_channel(channel);

@@ -17,7 +17,8 @@ constexpr Duration offset_resolution = 1ms;
 }  // namespace
 
 std::optional<ArrivalHistory::Progress> ArrivalHistory::add_unit(const Unit& unit, Duration unit_interval,
-                                                                 Instant now) {
+                                                                 Instant now,
+                                                                 std::optional<Duration> max_age) {
   const SourceTime timestamp = unit.timestamp;
   const Duration offset = now.time_since_epoch() - timestamp.time_since_epoch();
   if (std::exchange(has_new_session_, false) || ranges_.empty()) {
@@ -54,6 +55,8 @@ std::optional<ArrivalHistory::Progress> ArrivalHistory::add_unit(const Unit& uni
   } else {
     ranges_.back().last = timestamp;
   }
+  if (Range& range = ranges_.back(); max_age)
+    range.min_offset = std::clamp(offset - *max_age, range.min_offset, range.offset);
   return progress;
 }
 

@@ -29,8 +29,10 @@ class ArrivalHistory {
   /// ends at its first timeout even if the lateness still grows.
   explicit ArrivalHistory(std::optional<Duration> max_advance = {}) : max_advance_(max_advance) {}
 
-  /// `unit_interval` is the declared one. Returns a value if `unit` is part of a catch-up.
-  std::optional<Progress> add_unit(const Unit& unit, Duration unit_interval, Instant now);
+  /// `unit_interval` is the declared one. Returns a value if `unit` is part of a catch-up. `max_age` limits
+  /// its advance further.
+  std::optional<Progress> add_unit(const Unit& unit, Duration unit_interval, Instant now,
+                                   std::optional<Duration> max_age = {});
   /// The other source has made `progress`, and a stall delays both.
   void follow_progress(const Progress& progress, Instant now);
   /// The timestamps of the next unit are unrelated to the earlier ones.
@@ -50,7 +52,7 @@ class ArrivalHistory {
     /// The timestamp of its last unit.
     SourceTime last;
     Duration offset{};
-    /// The limit from `max_advance_`.
+    /// The limit from `max_advance_`, and from the `max_age` of its units.
     Duration min_offset{};
   };
   struct CatchUp {

@@ -55,7 +55,9 @@ void ChannelLeader::prefetch(const ChannelAccess& access, size_t depth) const {
 }
 
 void ChannelLeader::append(Record record) {
-  clock_.observe_record(state_.get_config(), record, runtime_.now());
+  clock_.observe_record(
+      state_.get_config(), record, runtime_.now(),
+      std::holds_alternative<UnitRecord>(record) ? input_.find_enforced_age() : std::nullopt);
   // A unit's commit delays only its acknowledgement, so it may be batched. A decision needs a commit only if
   // it releases a bundle.
   if (const auto* logged = std::get_if<UnitRecord>(&record)) {

@@ -59,9 +59,9 @@ void HostedChannel::observe_arrivals(const Append& message) {
     const bool is_known = index <= log.get_commit_index() ||
                           (index <= log.get_last_index() && log.get_entry_term(index) == entry.term);
     if (is_known) continue;
-    // An entry that is already committed is part of a backlog.
+    // An entry that is already committed is part of a backlog. Only the leader knows where a unit has waited.
     index <= message.commit_index ? clock_.observe_old_record(entry.record, now)
-                                  : clock_.observe_record(log.get_config(), entry.record, now);
+                                  : clock_.observe_record(log.get_config(), entry.record, now, 0us);
   }
 }
 

@@ -167,6 +167,7 @@ void InputStream::open_input(Link& link, const OpenInput& message) {
       .link = &link,
       .stream = message.stream,
       .is_backup = message.is_backup,
+      .is_delay_enforced = message.is_delay_enforced,
       .requested_offset =
           std::clamp(session.timestamp_offset, -max_timestamp_magnitude, max_timestamp_magnitude),
       .reference_deadline = runtime_.now() + (message.has_timestamp_offset ? reference_timeout : 0us),
@@ -175,6 +176,7 @@ void InputStream::open_input(Link& link, const OpenInput& message) {
     previous_ = {previous->link, previous->stream, runtime_.now() + overlap_timeout};
     publisher_->next_sequence = previous->next_sequence;
     publisher_->waiting_units = std::move(previous->waiting_units);
+    publisher_->arrival_times = std::move(previous->arrival_times);
     publisher_->waiting_suspensions = std::move(previous->waiting_suspensions);
   }
   queue_progress();
@@ -218,6 +220,8 @@ void InputStream::handle_message(Link& link, InputUnit message) {
   }
   ++next_sequence;
   publisher_->waiting_units.push_back(std::move(message.unit));
+  publisher_->arrival_times.push_back(runtime_.now() -
+                                      std::clamp<Duration>(message.age, 0us, publisher_timeout));
 }
 
 void InputStream::handle_message(Link& link, const SuspendInput& message) {
@@ -276,6 +280,7 @@ void InputStream::admit_units() {
     takeover_.record_unit(units.front(), runtime_.get_observed_time());
     if (!admit_unit(std::move(units.front()))) return;
     units.pop_front();
+    publisher_->arrival_times.pop_front();
     log_due_suspensions();
   }
   if (units.empty() && publisher_->is_ending && !is_successor_waiting()) append_(EndRecord{});
@@ -306,7 +311,8 @@ bool InputStream::is_successor_waiting() const {
 bool InputStream::is_session_confirmed() const {
   if (timeline_.unconfirmed_predecessor == ChannelId::none) return true;
   const auto& [video, audio] = timeline_.previous_end.last_timestamps;
-  return !timeline_.has_backup && interrupted_session_ && interrupted_session_->session_id == timeline_.session_id &&
+  return !timeline_.has_backup && interrupted_session_ &&
+         interrupted_session_->session_id == timeline_.session_id &&
          std::max(video, audio) >= interrupted_session_->last_timestamp - max_replica_lag;
 }
 

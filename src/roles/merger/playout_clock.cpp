@@ -11,7 +11,7 @@ namespace {
 constexpr BundleIndex any_bundle = std::numeric_limits<BundleIndex>::max();
 
 /// Returns the longest stall that `playout_delay` hides. A publisher can imitate a stall by pausing and then
-/// sending fast, so half of the delay remains for a moderator, unless it is too short for that anyway.
+/// sending fast, so an enforced delay hides only the time that a unit has waited in the cluster.
 std::optional<Duration> find_max_advance(Duration playout_delay) {
   if (playout_delay == 0us) return std::nullopt;
   return std::max<Duration>(playout_delay / 2, 2s);
@@ -59,7 +59,8 @@ bool PlayoutClock::is_needed(const ChannelConfig& config) {
   return *max_delay_ > 0us;
 }
 
-void PlayoutClock::observe_record(const ChannelConfig& config, const Record& record, Instant now) {
+void PlayoutClock::observe_record(const ChannelConfig& config, const Record& record, Instant now,
+                                  std::optional<Duration> max_age) {
   if (!is_needed(config)) return;
   observe_old_record(record, now);
   const auto* logged = std::get_if<UnitRecord>(&record);
@@ -70,7 +71,9 @@ void PlayoutClock::observe_record(const ChannelConfig& config, const Record& rec
   }
   const Source source = logged->unit.source;
   ArrivalHistory& history = (*histories_)[source];
-  if (const auto progress = history.add_unit(logged->unit, config.request.rates[source].unit_interval, now))
+  if (!has_playout_delay_) max_age.reset();
+  if (const auto progress =
+          history.add_unit(logged->unit, config.request.rates[source].unit_interval, now, max_age))
     (source == Source::video ? histories_->audio : histories_->video).follow_progress(*progress, now);
   expired_until_ = std::max(expired_until_, history.remove_ranges_before(now - *max_delay_));
 }
@@ -97,11 +100,12 @@ void PlayoutClock::infer_arrivals(const ReplicaLog& log, const InputState* last_
                        compute_media_duration(input, later_input));
       lag = compute_source_lag(input, later_input);
     }
+    const Instant latest_time = std::min(time + lag, last_unit_time_);
     if (const auto observed_time = find_observed_arrival(*timestamp, now)) {
       time = *observed_time;
       lag = 0us;
     }
-    inferred_arrivals_.push_back({*timestamp, std::min(time + lag, last_unit_time_)});
+    inferred_arrivals_.push_back({*timestamp, std::min(time + lag, last_unit_time_), latest_time});
     later_input = std::move(input);
     return time + lag > now - *max_delay_ && *timestamp > expired_until_;
   };
@@ -133,7 +137,7 @@ Instant PlayoutClock::find_inferred_arrival(SourceTime timestamp) const {
   if (earlier == inferred_arrivals_.begin()) return last_unit_time_;
   const Instant later_time = std::prev(earlier)->time;
   if (earlier == inferred_arrivals_.end()) return later_time;
-  return std::min(later_time, earlier->time + (timestamp - earlier->timestamp));
+  return std::min(later_time, earlier->latest_time + (timestamp - earlier->timestamp));
 }
 
 Duration PlayoutClock::compute_hold_time(SourceTime timestamp, Duration delay, Instant now,

@@ -16,8 +16,10 @@ class PlayoutClock {
 
   bool is_needed(const ChannelConfig& config);
 
-  /// For a record that the leader has just appended.
-  void observe_record(const ChannelConfig& config, const Record& record, Instant now);
+  /// For a record that the leader has just appended. With `max_age`, a playout delay takes a unit to have
+  /// arrived at most that long ago.
+  void observe_record(const ChannelConfig& config, const Record& record, Instant now,
+                      std::optional<Duration> max_age = {});
   /// For a record that the leader appended an unknown time ago.
   void observe_old_record(const Record& record, Instant now);
   /// The log has gained entries that were not observed.
@@ -40,6 +42,8 @@ class PlayoutClock {
   struct InferredArrival {
     SourceTime timestamp;
     Instant time;
+    /// As inferred from the later units alone. A pause may have followed an observed `time`.
+    Instant latest_time;
   };
 
   std::optional<Instant> find_observed_arrival(SourceTime timestamp, Instant now) const;

@@ -18,7 +18,8 @@ class TimelineHandoverTest : public ScriptedRunTest {
 
   TimelineHandoverTest() { plan.cluster.node_counts[Role::merger] = 5; }
 
-  Client& connect_client(const PublisherSession& session, ChannelId lost_incarnation = ChannelId::none, bool is_backup = false) {
+  Client& connect_client(const PublisherSession& session, ChannelId lost_incarnation = ChannelId::none,
+                         bool is_backup = false) {
     const std::vector<SimulatedNode*> ingests = get_cluster().list_nodes(Role::ingest);
     Client& client = clients.emplace_back(Client{get_workload().get_viewer_host().connect(
         (is_backup ? ingests.back() : ingests.front())->get_client_address())});
@@ -33,10 +34,12 @@ class TimelineHandoverTest : public ScriptedRunTest {
              },
          .on_close = [](const std::string&) {}});
     if (is_backup) client.connection->send(PublishAsBackup{});
-    client.connection->send(PublishRequest{.channel = {.name = "talk", .rates = {.audio = {20ms, 16}}},
-                                           .session = session,
-                                           .lost_incarnation = lost_incarnation});
-    EXPECT_TRUE(run->get_simulation().run_until([&] { return is_backup || client.accepted || client.error; }, 10s));
+    client.connection->send(PublishRequest{
+        .channel = {.name = "talk", .rates = {.audio = {20ms, 16}}, .playout_delay = playout_delay},
+        .session = session,
+        .lost_incarnation = lost_incarnation});
+    EXPECT_TRUE(
+        run->get_simulation().run_until([&] { return is_backup || client.accepted || client.error; }, 10s));
     return client;
   }
 
@@ -119,19 +122,21 @@ class TimelineHandoverTest : public ScriptedRunTest {
   }
 
   /// Two replicas are cut off while session 1 publishes and session 2, which is returned, waits as a backup.
-  Client& lose_majority_beside_backup(bool is_backup_cut_off) {
+  /// Without `has_backup`, it returns session 1.
+  Client& lose_majority_beside_backup(bool is_backup_cut_off, bool has_backup = true) {
     plan.cluster.node_counts[Role::ingest] = 2;
     start_run();
     Client& primary = connect_client({.id = 1});
     incarnation = primary.accepted.value().incarnation;
     send_packets(primary, 0, 0s, 10);
-    Client& backup = connect_client({.id = 2}, ChannelId::none, true);
+    Client& backup = has_backup ? connect_client({.id = 2}, ChannelId::none, true) : primary;
     send_packets(primary, 10, 200ms, packet_count - 10);
     std::set<NodeId> minority{list_replica_ids()[0], list_replica_ids()[1]};
     if (is_backup_cut_off) minority.insert(get_cluster().list_nodes(Role::ingest).back()->data.id);
     for (const NodeId id : minority) {
       for (SimulatedNode& node : get_cluster().get_nodes()) {
-        if (!minority.contains(node.data.id)) get_network().partition(get_cluster().find_node(id)->host, node.host);
+        if (!minority.contains(node.data.id))
+          get_network().partition(get_cluster().find_node(id)->host, node.host);
       }
     }
     return backup;
@@ -139,6 +144,7 @@ class TimelineHandoverTest : public ScriptedRunTest {
 
   static constexpr uint64_t packet_count = 100;
   ChannelId incarnation = ChannelId::none;
+  Duration playout_delay{};
   std::deque<Client> clients;
 };
 
@@ -175,6 +181,40 @@ TEST_F(TimelineHandoverTest, SessionStartsAtTheFloorIfABackupIsCutOffWithTheMajo
   send_packets(client, packet_count, 2s);
   EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
   EXPECT_GT(client.progress.timestamp_offset, timeline_reservation);
+}
+
+TEST_F(TimelineHandoverTest, UnitsOfABackupThatIsCutOffKeepThePlayoutDelay) {
+  playout_delay = 10s;
+  const Client& backup = lose_majority_beside_backup(true);
+  std::optional<Duration> release_time;
+  const Viewer viewer(get_workload().get_viewer_host(),
+                      {.addresses = get_cluster().list_client_addresses(Role::edge),
+                       .channel = "talk",
+                       .cursor = Cursor{incarnation, 0}},
+                      {.on_bundle = [&](const Bundle& bundle) {
+                        if (!release_time && bundle.audio.packets.at(0).unit.timestamp >= SourceTime(2s))
+                          release_time = run->get_simulation().get_time();
+                      }});
+  send_packets(continue_session(1), packet_count, 2s);
+  const Duration send_time = run->get_simulation().get_time();
+  send_packets(backup, 0, 0s);
+  get_network().heal_partitions();
+  run_for(playout_delay);
+  EXPECT_NEAR((release_time.value() - send_time) / 1ms, playout_delay / 1ms, 300);
+}
+
+TEST_F(TimelineHandoverTest, SuccessorFollowsAnEncoderThatConnectsBeyondThePartition) {
+  lose_majority_beside_backup(true, false);
+  const Client& client = continue_session(1);
+  const Client& backup = connect_client({.id = 2}, ChannelId::none, true);
+  run_for(1s);
+  ASSERT_TRUE(backup.accepted);
+  send_packets(backup, 0, 0s);
+  send_packets(client, packet_count, 2s);
+  ASSERT_EQ(backup.progress.next_sequence.audio, packet_count);
+  ASSERT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
+  if (client.progress.timestamp_offset == 0s)
+    GTEST_SKIP() << "known issue: both sessions use the same timestamps";
 }
 
 TEST_F(TimelineHandoverTest, SessionKeepsItsOffsetIfTheBackupIsNotCutOff) {

@@ -48,8 +48,9 @@ void inherit_timeline(const ClusterState& state, ChannelEntry& successor, const 
   // A backup that is cut off together with the majority takes the old log over, and moves its timeline on.
   std::ranges::copy_if(predecessor.backup_ingests, std::back_inserter(successor.backup_ingests),
                        std::bind_front(may_be_cut_off, std::cref(state)));
-  if (!successor.backup_ingests.empty() || (!has_current_report(state, predecessor) &&
-      std::ranges::all_of(predecessor.replicas, std::bind_front(sends_timeline_end, std::cref(state)))))
+  if (!successor.backup_ingests.empty() ||
+      (!has_current_report(state, predecessor) &&
+       std::ranges::all_of(predecessor.replicas, std::bind_front(sends_timeline_end, std::cref(state)))))
     successor.unconfirmed_predecessor = predecessor.id;
 }
 
