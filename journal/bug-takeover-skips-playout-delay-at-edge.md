@@ -6,4 +6,4 @@
   and the limit applied to every bundle.
 - **Fix:** the limit ends at the first bundle whose sequence number goes back, or which is over 1 s newer than the successor's first.
 - **Cost:** an edge decodes those bundles once more.
-- **Test:** `PrecedingFeedTest`. It was not run without the fix.
+- **Test:** `PrecedingFeedTest`. It was not run without the fix. The tester's case had [a second cause](bug-skipped-history-has-no-playout-delay.md).

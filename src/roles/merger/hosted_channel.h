@@ -50,11 +50,14 @@ class HostedChannel {
       driver_.serve_history(peer, message);
     } else {
       const LogIndex last_index = replica_.get_log().get_last_index();
+      const LogIndex commit_index = replica_.get_commit_index();
       driver_.run_step([&] { replica_.handle_message(peer, std::forward<Message>(message)); });
       // A recovery fetches entries too. Those that a leader appends here hold no unit.
-      if (!std::is_same_v<Message, Append> && !replica_.is_leader() &&
-          replica_.get_log().get_last_index() != last_index)
-        clock_.observe_unknown_entries(replica_context_.runtime.now());
+      const bool has_fetched = !std::is_same_v<Message, Append> && !replica_.is_leader() &&
+                               replica_.get_log().get_last_index() != last_index;
+      // The head of an ended or paused stream may have no unit, although the skipped history does.
+      const bool has_skipped = replica_.get_log().get_base_index() > commit_index;
+      if (has_fetched || has_skipped) clock_.observe_unknown_entries(replica_context_.runtime.now());
     }
     follow_role();
   }

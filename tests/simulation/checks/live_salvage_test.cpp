@@ -156,6 +156,27 @@ TEST_F(MergerOutageTest, ViewerGetsTheUnitsOfAMajorityThatReturnsWhileTheSuccess
   finish_run();
 }
 
+TEST_F(MergerOutageTest, FollowerThatSkipsToTheEndOfAShowKeepsItsPlayoutDelay) {
+  plan.cluster.node_counts[Role::merger] = 3;
+  plan.workloads.front().request.playout_delay = 20s;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  for (const size_t index : {0, 1}) get_network().partition(replicas[index]->host, replicas[2]->host);
+  run_for(15s);
+  get_workload().end_stream();
+  run_for(2s);
+  get_network().heal_partitions();
+  run_for(2s);
+  for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
+  for (SimulatedNode* edge : get_cluster().list_nodes(Role::edge)) {
+    SimulatedCluster::kill_node(*edge);
+    get_cluster().start_node(*edge);
+  }
+  run_for(10s);
+  for (const size_t index : {0, 1}) get_cluster().start_node(*replicas[index]);
+  finish_run();
+}
+
 TEST_F(MergerOutageTest, BroadcastKeepsItsIncarnationWhileTheMergersStartInTurn) {
   plan.cluster.node_counts[Role::merger] = 7;
   start_run();
