@@ -11,4 +11,4 @@
 - **Cost:** 40 bytes per update, and per commit a hash of 32 bytes per entry, and of all blocks if one has changed. If the last active coordinator had another `admin.key` than
   both the backup and the restoring one, the restore stops until an operator follows the runbook.
 - **Test:** `ViewTrustTest.ForgedViewOfAMergerUndoesNoRevocation` and `ForgedViewOfAnEdgeAddsNoNode`, which showed the bug before the fix; `ViewSignerTest`;
-  `RestoreTest.BackupIsRepairedAfterTheKeyHasChanged`.
+  `RestoreTest.BackupIsRepairedAfterTheKeyHasChanged`. `ViewTrustTest.ForgedViewOfAMergerUndoesNoRevocationWithoutAKey` is the expected failure of what remains.

@@ -285,10 +285,14 @@ void ActiveCoordinator::handle_message(LinkId link, NodeId node, const OpenChann
   const auto send_reply = [this, link, serial = message.serial, name = message.request.name,
                            is_start = message.raised_incarnation ==
                                       ChannelId::none](const ChannelLifecycle::OpenResult& result) {
-    if (const Error* error = std::get_if<Error>(&result); error != nullptr && is_start)
-      monitor_.record_refusal(name, *error);
     OpenChannelReply reply{serial, result};
-    if (!try_send_reply(link, reply)) waiting_replies_.emplace_back(link, reply);
+    const Error* error = std::get_if<Error>(&result);
+    // Without a reply, the ingest asks the next coordinator, so no failover loses the event.
+    if (error != nullptr && is_start && monitor_.record_refusal(name, *error)) {
+      refusals_.emplace_back(link, reply);
+    } else if (!try_send_reply(link, reply)) {
+      waiting_replies_.emplace_back(link, reply);
+    }
   };
   if (message.raised_incarnation != ChannelId::none) {
     const auto refusal = raise_reservation(state_, message.raised_incarnation, message.request);
@@ -475,6 +479,7 @@ std::vector<StoreWrite> ActiveCoordinator::complete_writes(std::vector<StoreWrit
   const VerificationRecord verification{required_key_id_, {empty_mergers_.begin(), empty_mergers_.end()}};
   if (std::exchange(stored_verification_, verification) != verification)
     writes.push_back(encode_verification_record(verification));
+  committing_refusals_ = std::exchange(refusals_, {});
   return monitor_.add_writes(std::move(writes));
 }
 
@@ -487,6 +492,7 @@ void ActiveCoordinator::handle_commit() {
     std::erase_if(waiting_replies_,
                   [this](auto& waiting) { return try_send_reply(waiting.first, waiting.second); });
   }
+  for (auto& [link_id, reply] : std::exchange(committing_refusals_, {})) try_send_reply(link_id, reply);
   for (const auto& [link_id, reply] : std::exchange(committing_admin_replies_, {})) {
     if (Link* link = links_.find(link_id)) link->send(reply);
   }

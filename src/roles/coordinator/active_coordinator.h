@@ -118,6 +118,9 @@ class ActiveCoordinator {
   Instant last_commit_observed_time_;
   std::map<NodeId, LinkId> node_links_;
   std::vector<std::pair<LinkId, OpenChannelReply>> waiting_replies_;
+  /// Refusals whose events wait for the next transaction, and for the one in flight.
+  std::vector<std::pair<LinkId, OpenChannelReply>> refusals_;
+  std::vector<std::pair<LinkId, OpenChannelReply>> committing_refusals_;
   /// Admin replies that wait for the next transaction, and for the one in flight.
   std::vector<std::pair<LinkId, AdminReply>> admin_replies_;
   std::vector<std::pair<LinkId, AdminReply>> committing_admin_replies_;

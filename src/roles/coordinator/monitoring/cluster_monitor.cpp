@@ -70,9 +70,10 @@ void ClusterMonitor::add_report(NodeId node, const RepeatActivity& report) {
   }
 }
 
-void ClusterMonitor::record_refusal(const std::string& channel, const Error& error) {
-  if (const char* reason = find_refusal_reason(error.code))
-    record_refusals(channel, reason, error.message, 1);
+bool ClusterMonitor::record_refusal(const std::string& channel, const Error& error) {
+  const char* reason = find_refusal_reason(error.code);
+  if (reason != nullptr) record_refusals(channel, reason, error.message, 1);
+  return reason != nullptr;
 }
 
 void ClusterMonitor::record_refusals(const std::string& channel, const char* reason,

@@ -29,8 +29,8 @@ class ClusterMonitor {
   void add_report(NodeId node, const ReportActivity& report);
   /// Records the events of `report`, unless this coordinator or an earlier one has.
   void add_report(NodeId node, const RepeatActivity& report);
-  /// Ignores an error that only asks the publisher to retry.
-  void record_refusal(const std::string& channel, const Error& error);
+  /// Returns false for an error that only asks the publisher to retry, which has no event.
+  bool record_refusal(const std::string& channel, const Error& error);
   /// Judges the channels, and records the events that are due.
   void check_cluster();
   /// Completes a transaction, so that an event is committed together with the change that it announces.

@@ -288,6 +288,14 @@ TEST_F(EventsTest, ReportToACoordinatorThatHasJustFailedIsRepeated) {
   EXPECT_THAT(names, testing::ElementsAre("news", "sport"));
 }
 
+TEST_F(EventsTest, RefusalOfACoordinatorThatFailsAtOnceHasAnEvent) {
+  start_cluster(3, false);
+  simulation_.run_for(4s);
+  ASSERT_EQ(std::get<Error>(open_channel(make_request("news"))).code, ErrorCode::capacity_exhausted);
+  replace_leader();
+  EXPECT_THAT(list_events(channel_refused), SizeIs(1));
+}
+
 TEST_F(EventsTest, StoredReportCountsOnceAfterAFailoverAndThatOfARestartedNodeCounts) {
   start_cluster(3);
   ingest_->refusals = {{"news", RefusalCause::unusable_stream}};
