@@ -43,7 +43,8 @@ void StreamCatalog::set_access_rules(AccessRules rules) {
   const std::lock_guard lock(mutex_);
   // A stream that is still requested outlives its directory entry, which recorded the stop.
   for (const auto& [name, entry] : entries_) {
-    if (const ChannelId id = entry->incarnation; rules_ != nullptr && rules_->stopped_incarnations.contains(id))
+    if (const ChannelId id = entry->incarnation;
+        rules_ != nullptr && rules_->stopped_incarnations.contains(id))
       rules.stopped_incarnations.insert(id);
   }
   rules_ = std::make_shared<AccessRules>(std::move(rules));

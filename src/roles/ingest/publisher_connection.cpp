@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include "base/core/check.h"
 #include "protocol/client/backup_messages.h"
+#include "protocol/peer/operator_end.h"
 
 namespace tracksplit {
 namespace {
@@ -308,12 +309,16 @@ void PublisherConnection::handle_message(const CloseStream& message) {
 }
 
 void PublisherConnection::handle_channel_end(const Error& error) {
+  const ChannelEntry* entry = stream_ ? context_.directory.find_channel(stream_->get_key().channel) : nullptr;
   if (state_ == State::accepted || is_resuming()) {
-    const ChannelEntry* entry =
-        stream_ ? context_.directory.find_channel(stream_->get_key().channel) : nullptr;
     if (entry == nullptr || entry->shed_reason.empty()) return close_with_error(error);
     return close_with_error({.code = ErrorCode::capacity_exhausted, .message = entry->shed_reason});
   }
+  // A retry would continue the show without the operator's settings. The leader may know before this ingest.
+  if (const Error operator_end = make_operator_end_error();
+      is_waiting_backup_ &&
+      (error.message == operator_end.message || (entry != nullptr && entry->is_ended_by_operator)))
+    return close_with_error(operator_end);
   // The directory still lists the previous stream as live; a new publisher gets a new incarnation after it.
   close_with_error({.code = ErrorCode::unavailable,
                     .message = "the previous stream of this channel is still ending",

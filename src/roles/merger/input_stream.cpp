@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/core/timing.h"
+#include "protocol/peer/operator_end.h"
 #include "roles/merger/unit_rules.h"
 
 namespace tracksplit {
@@ -121,6 +122,8 @@ void InputStream::open_input(Link& link, const OpenInput& message) {
     if (input_.is_ended) return refuse(ErrorCode::incarnation_lost, "the log has lost the session");
     return refuse(ErrorCode::unavailable, "a later leader has accepted the session");
   } else if (input_.is_ended) {
+    if (timeline_.is_ended_by_operator)
+      return link.send(CloseStream{message.stream, make_operator_end_error()});
     return refuse(ErrorCode::channel_ended, "the stream has ended");
   } else if (session.resumed_incarnation == channel_ || input_.has_replaced_session(session.id) ||
              (is_continuation && has_unit())) {
@@ -593,6 +596,7 @@ void InputStream::follow_entry(const ChannelEntry& entry) {
   }
   timeline_ = {.is_continuation = entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id,
                .is_interrupted = entry.is_interrupted,
+               .is_ended_by_operator = entry.is_ended_by_operator,
                .expects_publisher =
                    entry.follows_interruption || (entry.config && entry.config->is_created_by_operator),
                .floor = entry.timeline_floor,

@@ -97,6 +97,7 @@ class InputStream {
   struct Timeline {
     bool is_continuation = false;
     bool is_interrupted = false;
+    bool is_ended_by_operator = false;
     /// The broadcast is under way, or an operator has announced it.
     bool expects_publisher = false;
     std::optional<SourceTime> floor;

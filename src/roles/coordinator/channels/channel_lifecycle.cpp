@@ -6,6 +6,7 @@
 #include "adapters/directory/operator_settings.h"
 #include "base/core/channel_settings.h"
 #include "base/core/timing.h"
+#include "protocol/peer/operator_end.h"
 #include "roles/coordinator/admission/admission.h"
 #include "roles/coordinator/admission/reservation_change.h"
 #include "roles/coordinator/channels/broadcast_config.h"
@@ -27,10 +28,6 @@ constexpr size_t max_channel_count = 100'000;
 constexpr size_t max_expired_entry_count = max_channel_count / 10;
 constexpr Duration start_timeout = default_timing.get_operation_timeout();
 constexpr int max_attempt_count = 2;
-
-Error make_operator_end_error() {
-  return {.code = ErrorCode::channel_ended, .message = "an operator has ended this broadcast"};
-}
 
 /// `channel` must have ended.
 bool awaits_publisher(const ClusterState& state, const ChannelEntry& channel) {
