@@ -123,6 +123,8 @@ class ReconnectingClient:
                 else:
                     self.addresses.rotate()
                 address = self.addresses[0]
+            if address not in self.addresses:
+                self.addresses.append(address)
             while self.addresses[0] != address:
                 self.addresses.rotate()
             self.redirect = ""
