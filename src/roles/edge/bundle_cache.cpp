@@ -265,7 +265,7 @@ BundleIndex BundleCache::get_complete_end() const {
 }
 
 std::optional<BundleIndex> BundleCache::find_join_point(size_t output_index) const {
-  if (get_video_end() < backlog_end_) return std::nullopt;
+  if (is_awaiting_backlog()) return std::nullopt;
   const BundleIndex join_point = outputs_[output_index].join_point;
   return join_point != no_join_point && join_point >= first_index_ ? std::optional(join_point) : std::nullopt;
 }

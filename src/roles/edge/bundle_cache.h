@@ -59,6 +59,8 @@ class BundleCache {
   void set_output_delays(const std::vector<Duration>& delays, BundleIndex backlog_end);
   /// Empty if no output is delayed.
   const std::vector<Duration>& get_output_delays() const { return output_delays_; }
+  /// The source has announced due bundles that have not arrived yet.
+  bool is_awaiting_backlog() const { return get_video_end() < backlog_end_; }
 
   /// These return false for a duplicate, and throw ProtocolError for a part that skips an index.
   bool add_video(const EncodedVideoPart& part, Instant now);

@@ -194,7 +194,7 @@ void ViewerSession::resolve_channel() {
   is_admitted_ = true;
   ++context_.counters.admitted_viewer_count;
   state_ = State::watching;
-  has_changed_incarnation_ = target.is_successor;
+  resolved_channel_ = target.incarnation;
   start_incarnation(target.incarnation, target.first_bundle);
   advance_state();
 }
@@ -263,7 +263,8 @@ bool ViewerSession::read_feed() {
       return true;
     }
     if (feed_->is_ended()) {
-      if (find_successor() != nullptr) return move_to_successor();
+      if (const ChannelEntry* successor = find_successor(); successor && !is_next_broadcast(*successor))
+        return move_to_successor();
       if (awaits_successor()) return false;
       if (feed_->has_salvage()) writer_.send_message(SalvageAvailable{});
       if (feed_->is_truncated()) {
@@ -319,15 +320,17 @@ bool ViewerSession::handle_feed_error() {
     close(*feed_->get_error());
     return false;
   }
-  if (has_changed_incarnation_ && !is_accepted_ && next_bundle_ &&
-      context_.directory.find_channel(channel_) != nullptr) {
-    // The successor's first bundles have expired.
+  const bool is_unread_successor = has_changed_incarnation_ && !is_accepted_ && next_bundle_ &&
+                                   context_.directory.find_channel(channel_) != nullptr;
+  // The packager continues its playlists, and a new viewer has no position to lose.
+  if (is_unread_successor && (is_internal_ || (!request_.cursor && !has_started_stream_))) {
     start_incarnation(channel_, std::nullopt);
     return true;
   }
-  // A discontinuity would hide from the viewer that it misses retained output.
-  const bool has_expired = feed_->get_range() && feed_->get_error()->code == ErrorCode::cursor_expired &&
-                           next_bundle_ < first_salvage_bundle && may_continue();
+  // A discontinuity would hide from the viewer that it misses committed output.
+  const bool has_expired = (feed_->get_range() || is_unread_successor) &&
+                           feed_->get_error()->code == ErrorCode::cursor_expired &&
+                           next_bundle_ < first_salvage_bundle;
   if (!has_expired && find_successor() != nullptr) return move_to_successor();
   // The error of a live feed is not final for the viewer, whose cursor may still be valid at another edge.
   close(feed_->get_range()
@@ -341,10 +344,27 @@ const ChannelEntry* ViewerSession::find_successor() const {
                                   : find_next_incarnation(context_.directory, request_.channel, channel_);
 }
 
+// A coordinator that is cut off from a log cannot learn of its end, and starts the next show as a successor.
+bool ViewerSession::is_next_broadcast(const ChannelEntry& successor) const {
+  const ChannelEntry* channel = context_.directory.find_channel(channel_);
+  return !feed_->is_interrupted() && channel != nullptr && successor.id > resolved_channel_ &&
+         successor.session_id != channel->session_id &&
+         !channel->previous_end.has_replaced_session(successor.session_id);
+}
+
 bool ViewerSession::move_to_predecessor() {
   if (request_.cursor || request_.pin_incarnation || has_changed_incarnation_ ||
       feed_->get_playout_delay() == 0us || feed_->has_released_bundle())
     return false;
+  const BundleCache& cache = *feed_->get_cache();
+  if (cache.get_video_end() > 0) {
+    // Readers are notified of a part before its release.
+    if (cache.get_entry(0).release_time <= context_.runtime.now()) return false;
+  } else if (feed_->is_incomplete() && (cache.is_awaiting_backlog() ||
+                                        feed_->get_idle_time() < context_.options.links.silence_timeout)) {
+    // Only the first part tells whether it is due. An incarnation without units sends none.
+    return false;
+  }
   const ChannelEntry* predecessor = find_previous_incarnation(context_.directory, channel_);
   if (predecessor == nullptr || predecessor->is_stopped) return false;
   start_incarnation(predecessor->id, std::nullopt);
@@ -445,7 +465,7 @@ bool ViewerSession::accept_request() {
   // Without a join point, the viewer waits for the next one, unless the stream has ended.
   if (!next_bundle_ && feed_->is_ended()) next_bundle_ = feed_->get_cache()->get_video_end();
   if (!next_bundle_) return false;
-  is_accepted_ = true;
+  is_accepted_ = has_started_stream_ = true;
   attach_to_feed(*feed_);
   // A viewer that resumes in a salvage may know it by its ChannelEntry::salvage_incarnation.
   const bool keeps_cursor =

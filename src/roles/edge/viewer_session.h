@@ -73,6 +73,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   bool move_to_predecessor();
 
   const ChannelEntry* find_successor() const;
+  /// The feed has ended for good, and `successor` has a publisher session of its own.
+  bool is_next_broadcast(const ChannelEntry& successor) const;
   /// The viewer follows successors, and the coordinator still waits for one if the incarnation is
   /// interrupted.
   bool may_continue() const;
@@ -98,6 +100,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   State state_ = State::awaiting_request;
   /// WatchAccepted has been sent for the current incarnation.
   bool is_accepted_ = false;
+  /// The same for any incarnation.
+  bool has_started_stream_ = false;
   bool can_switch_;
   /// An error costs the HLS packager more than a reconnect.
   const bool is_internal_;
@@ -109,6 +113,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   /// Null unless the edge requires tokens.
   std::unique_ptr<const TokenVerdict> token_verdict_;
   ChannelId channel_ = ChannelId::none;
+  /// The incarnation that the request has selected. A new viewer may start before it.
+  ChannelId resolved_channel_ = ChannelId::none;
   /// When the state or the feed last changed, in observed time.
   Instant transition_time_;
   /// The latest one in the current incarnation.

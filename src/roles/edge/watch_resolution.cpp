@@ -35,13 +35,10 @@ std::optional<std::variant<WatchTarget, Error>> resolve_watch_request(ViewerCont
   if (requested != ChannelId::none && !first_bundle &&
       (is_removed || (channel != nullptr && channel->name != request.channel)))
     return Error{.code = ErrorCode::unknown_channel, .message = "the channel has no such incarnation"};
+  // Even if a successor runs, nothing shows any more that the cursor was at the end.
   if (is_removed) {
-    channel = find_next_incarnation(directory, request.channel, requested);
-    if (request.pin_incarnation || channel == nullptr) {
-      return Error{.code = ErrorCode::cursor_expired,
-                   .message = fmt::format("incarnation={} has expired", to_integer(requested))};
-    }
-    first_bundle = 0;
+    return Error{.code = ErrorCode::cursor_expired,
+                 .message = fmt::format("incarnation={} has expired", to_integer(requested))};
   }
   const bool is_stopped = channel != nullptr && channel->is_stopped;
   const bool is_blocked = directory.is_blocked(BlockKind::channel, request.channel);
@@ -75,7 +72,7 @@ std::optional<std::variant<WatchTarget, Error>> resolve_watch_request(ViewerCont
     return Error{.code = ErrorCode::invalid_request,
                  .message = fmt::format("incarnation={} belongs to another channel", to_integer(requested))};
   }
-  return WatchTarget{channel->id, first_bundle, is_removed};
+  return WatchTarget{channel->id, first_bundle};
 }
 
 }  // namespace tracksplit

@@ -10,8 +10,6 @@ struct WatchTarget {
   ChannelId incarnation = ChannelId::none;
   /// Empty if the viewer starts at a join point.
   std::optional<BundleIndex> first_bundle;
-  /// The requested incarnation has expired, and this one continues it.
-  bool is_successor = false;
 };
 
 /// Finds the incarnation that `request` watches, or its refusal. Returns nothing if the caller must retry.

@@ -98,7 +98,7 @@ bool ScriptedMerger::send_parts(Subscription& subscription) {
   }
   if (channel.announces_catch_up && !std::exchange(subscription.has_caught_up, true))
     link->send(OutputCaughtUp{stream});
-  if (channel.is_ended) link->send(OutputEnded{stream});
+  if (channel.is_ended) link->send(OutputEnded{stream, channel.is_interrupted});
   return channel.is_ended;
 }
 

@@ -27,6 +27,8 @@ struct ScriptedChannel {
   /// Each further bundle has the units of the one that is this many before it.
   BundleIndex repeated_count = 0;
   bool is_ended = false;
+  /// Of the end.
+  bool is_interrupted = false;
   bool is_private = false;
   bool announces_catch_up = false;
   Duration hold_time{};

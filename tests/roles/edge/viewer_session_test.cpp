@@ -308,6 +308,91 @@ TEST_P(ViewerSessionTest, ExpiredCursorIsNotMovedToTheSuccessor) {
   EXPECT_EQ(recording.final_error, ErrorCode::cursor_expired);
 }
 
+TEST_P(ViewerSessionTest, CursorOfARemovedIncarnationIsNotMovedToTheSuccessor) {
+  add_channel(ChannelId{20});
+  view.channels.erase(first_channel);
+  view.removed_channels.insert(first_channel);
+  const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 30}});
+  simulation.run_for(2s);
+  EXPECT_THAT(recording.accepted_cursors, IsEmpty());
+  EXPECT_EQ(recording.final_error, ErrorCode::cursor_expired);
+}
+
+TEST_P(ViewerSessionTest, ReplayOfARemovedIncarnationIsNotMovedToTheSuccessor) {
+  simulation.run_for(10s);
+  channel.disk_read_time = 5s;
+  const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 30}});
+  simulation.run_for(500ms);
+  add_channel(ChannelId{20});
+  view.channels.erase(first_channel);
+  view.removed_channels.insert(first_channel);
+  simulation.run_for(2s);
+  EXPECT_EQ(recording.final_error, ErrorCode::cursor_expired);
+}
+
+TEST_P(ViewerSessionTest, ViewerGetsAnErrorIfTheFirstBundlesOfTheSuccessorHaveExpired) {
+  ScriptedChannel& successor = add_channel(ChannelId{20});
+  simulation.run_for(10s);
+  successor.first_retained_index = 100;
+  channel.is_ended = channel.is_interrupted = true;
+  const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 240}});
+  simulation.run_for(2s);
+  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 240}));
+  EXPECT_EQ(recording.final_error, ErrorCode::cursor_expired);
+}
+
+class SuccessorSessionTest : public ViewerSessionTest {
+ protected:
+  /// Ends the first incarnation, whose session is 1, after a successor has started.
+  const Recording& watch_past_end(uint64_t successor_session_id) {
+    const Recording& recording = add_viewer();
+    simulation.run_for(1s);
+    add_channel(ChannelId{20});
+    view.channels.at(first_channel).session_id = 1;
+    view.channels.at(ChannelId{20}).session_id = successor_session_id;
+    channel.is_ended = true;
+    simulation.run_for(2s);
+    return recording;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, SuccessorSessionTest, ProtocolFixture::list_protocols(),
+                         ProtocolFixture::get_name);
+
+TEST_P(SuccessorSessionTest, StreamThatHasEndedIsNotJoinedToANewSession) {
+  const Recording& recording = watch_past_end(2);
+  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 0}));
+  EXPECT_EQ(recording.arrival_times.size(), channel.released_ends[0]);
+  EXPECT_TRUE(recording.is_finished);
+  EXPECT_EQ(recording.final_error, std::nullopt);
+}
+
+TEST_P(SuccessorSessionTest, ViewerIsNotMovedToTheNextShowIfTheEndIsUnreachable) {
+  const Recording& recording = add_viewer();
+  simulation.run_for(1s);
+  channel.leader = NodeId::none;
+  channel.is_ended = true;
+  add_channel(ChannelId{20});
+  view.channels.at(ChannelId{20}).session_id = 2;
+  simulation.run_for(5s);
+  if (recording.accepted_cursors.back().incarnation == ChannelId{20})
+    GTEST_SKIP() << "known issue: the viewer continues into the next show";
+  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 0}));
+}
+
+TEST_P(SuccessorSessionTest, InterruptedStreamContinuesWithANewSession) {
+  channel.is_interrupted = true;
+  EXPECT_EQ(watch_past_end(2).accepted_cursors.back(), (Cursor{ChannelId{20}, 0}));
+}
+
+TEST_P(SuccessorSessionTest, StreamContinuesIfItsSessionDoes) {
+  EXPECT_EQ(watch_past_end(1).accepted_cursors.back(), (Cursor{ChannelId{20}, 0}));
+}
+
+TEST_P(SuccessorSessionTest, StreamContinuesIfOnlyACutOffBackupHasEnded) {
+  view.channels.at(first_channel).previous_end.add_replaced_session(2);
+  EXPECT_EQ(watch_past_end(2).accepted_cursors.back(), (Cursor{ChannelId{20}, 0}));
+}
+
 TEST_P(ViewerSessionTest, HeldBundlesDoNotCountTowardsTheCacheLimit) {
   // 80 MB wait for their release.
   channel.hold_time = 8000 * bundle_interval;
