@@ -145,6 +145,27 @@ TEST_P(LiveLastCopyTest, ServesWithoutASuccessorAndYieldsToALeaderWithoutACoordi
   finish_run();
 }
 
+TEST_P(LiveLastCopyTest, StaysWhenTheMajorityIsLostAfterSparesHaveCopiedIt) {
+  plan.cluster.node_counts[Role::merger] = 6;
+  start_run();
+  std::vector<SimulatedNode*> majority = list_replicas();
+  const NodeId remaining_id = majority[GetParam()]->data.id;
+  majority.erase(majority.begin() + GetParam());
+  for (SimulatedNode* merger : majority) SimulatedCluster::kill_node(*merger);
+  run_for(6s);
+  ASSERT_EQ(find_entry()->last_copy, remaining_id);
+  // The spare's latest report still counts on the erased mergers for a quorum.
+  SimulatedNode& spare = *get_cluster().find_node(find_entry()->replicas.back());
+  ASSERT_NE(spare.data.id, remaining_id);
+  spare.host.pause();
+  erase_disks(majority);
+  run_for(2 * orphan_report_interval);
+  spare.host.resume();
+  run_for(2s);
+  EXPECT_TRUE(find_entry()->has_lost_majority);
+  EXPECT_EQ(find_entry()->last_copy, remaining_id);
+}
+
 TEST_P(LiveLastCopyTest, SalvagesOfTwoOutagesShareNoIndex) {
   plan.cluster.node_counts[Role::merger] = 3;
   start_run();

@@ -37,13 +37,16 @@ LastCopySelector::Survey LastCopySelector::survey_holders(const ChannelEntry& ch
                                                           const std::vector<NodeId>& holders) const {
   Survey survey;
   // Viewers wait for the last copy, and a merger that has just restarted must first read its log from disk.
-  const auto get_preference = [&](NodeId merger) {
-    return std::pair(merger == channel.last_copy, state_.now() - state_.get_status(merger).disconnect_time);
+  // A spare does not know when the units arrived, so it would hold them for longer than the playout delay.
+  // The last copy therefore precedes `has_quorum`, which the holders withdraw one by one.
+  const auto get_rank = [&](NodeId merger, const OrphanReport& report) {
+    return std::tuple(report.last_term, report.last_index, merger == channel.last_copy, report.has_quorum,
+                      state_.now() - state_.get_status(merger).disconnect_time);
   };
   for (const NodeId merger : holders) {
     if (const OrphanReport* report = find_report(channel, merger)) {
-      if (survey.best_report == nullptr || *report > *survey.best_report ||
-          (*report == *survey.best_report && get_preference(merger) > get_preference(survey.best_holder)))
+      if (survey.best_report == nullptr ||
+          get_rank(merger, *report) > get_rank(survey.best_holder, *survey.best_report))
         std::tie(survey.best_holder, survey.best_report) = std::pair(merger, report);
       continue;
     }
