@@ -59,6 +59,7 @@ void Feed::handle_message(const SubscribeAccepted& accepted) {
         fmt::format("accepted first_bundle={} instead of {}", accepted.first_bundle, expected_index));
   }
   if (cache_) {
+    resubscription_time_ = runtime_.now();
     timestamp_guard_ = TimestampGuard(*cache_, languages_.size());
     return handle_message(OutputSuspension{});
   }

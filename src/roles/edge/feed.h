@@ -123,6 +123,8 @@ class Feed {
   /// The error is that the log no longer continues the cached bundles, which holds at every edge.
   bool has_diverged() const { return has_diverged_; }
   const FeedStatus& get_status() const { return status_; }
+  /// When a further subscription was last accepted, which may be with another copy of the log.
+  Instant get_resubscription_time() const { return resubscription_time_; }
   /// Observed time since the last new part, or since construction.
   Duration get_idle_time() const { return runtime_.get_observed_time() - last_progress_time_; }
 
@@ -152,6 +154,7 @@ class Feed {
   std::optional<BundleRange> range_;
   DurationHistogram& gaps_;
   std::optional<Instant> last_bundle_time_;
+  Instant resubscription_time_ = Instant::min();
   std::optional<BundleCache> cache_;
   /// Of the last subscription.
   std::optional<BundleIndex> requested_bundle_;

@@ -5,6 +5,7 @@
 #include "adapters/directory/control_link.h"
 #include "adapters/directory/incarnations.h"
 #include "adapters/directory/orphans.h"
+#include "protocol/peer/live_salvage.h"
 
 namespace tracksplit {
 namespace {
@@ -32,6 +33,13 @@ bool has_due_output(const Feed& successor) {
   const bool is_empty = successor.get_cache() == nullptr || successor.get_cache()->get_video_end() == 0;
   return successor.has_released_bundle() || status.is_cut_off ||
          (is_empty && (successor.is_ended() || status.is_abandoned || status.is_lost));
+}
+
+/// The merger that now serves the channel may have a longer live salvage than the one that `feed` names.
+void discard_salvage_answer(Feed& feed) {
+  if (feed.get_range() && feed.get_range()->first >= first_live_salvage_bundle && feed.is_ended() &&
+      !feed.has_readers() && LiveSalvageId::decode_index(feed.get_range()->first).unit_count == 0)
+    feed.fail_readers({.code = ErrorCode::unavailable, .message = "the channel leader has changed"});
 }
 
 }  // namespace
@@ -256,6 +264,7 @@ void FeedPool::handle_close(Route& route, const Error& error) {
 void FeedPool::handle_leader(ChannelId channel, Link& link) {
   for (const auto& [key, route] : get_routes(channel)) {
     discard_feed_if_stale(*route);
+    discard_salvage_answer(*route->feed);
     if (route->is_tracking_leader) open_subscription(*route, link);
   }
 }

@@ -389,12 +389,17 @@ bool ViewerSession::has_further_salvage() const {
   return request_.accepts_salvage && !is_internal_ && *next_bundle_ <= feed_->get_last_resumable_bundle();
 }
 
+bool ViewerSession::is_salvage_answer_current() const {
+  if (salvage_ == nullptr || salvage_->origin != *next_bundle_) return false;
+  if (salvage_->origin >= first_salvage_bundle) return true;
+  return feed_->get_resubscription_time() <= salvage_->answer_time &&
+         context_.runtime.now() < salvage_->answer_time + context_.options.links.silence_timeout;
+}
+
 bool ViewerSession::move_to_salvage() {
   const BundleIndex origin = *next_bundle_;
   const ChannelEntry* channel = context_.directory.find_channel(channel_);
-  if (request_.pin_incarnation || channel == nullptr ||
-      (salvage_ != nullptr && salvage_->origin == origin && context_.runtime.now() < salvage_->retry_time))
-    return false;
+  if (request_.pin_incarnation || channel == nullptr || is_salvage_answer_current()) return false;
   const ChannelId incarnation = request_.accepts_salvage ? channel_ : channel->salvage_incarnation;
   // The packager's probe must find an incarnation that has a log.
   if (incarnation == ChannelId::none || (incarnation != channel_ && writer_.is_internal())) return false;
@@ -430,7 +435,7 @@ bool ViewerSession::await_salvage() {
   if (!timestamp && feed_->is_incomplete() && !status.is_abandoned && !status.is_cut_off && !status.is_lost)
     return false;
   salvage_->is_pending = false;
-  salvage_->retry_time = context_.runtime.now() + context_.options.links.silence_timeout;
+  salvage_->answer_time = context_.runtime.now();
   // The uncommitted end of a former leader's log can differ from the log that the viewer has read.
   if (timestamp > salvage_->previous_timestamp && start > salvage_->origin) {
     salvage_->incarnation == channel_
@@ -438,7 +443,6 @@ bool ViewerSession::await_salvage() {
         : writer_.start_stream(*feed_, {salvage_->incarnation, start}, request_.language);
     next_bundle_ = start;
   } else if (channel != nullptr) {
-    if (salvage_->origin >= first_salvage_bundle) salvage_->retry_time = Instant::max();
     attach_to_feed(context_.feeds.get_live_feed(*channel, true));
   } else if (!move_to_successor()) {
     redirect_viewer("the incarnation has left the directory");

@@ -43,8 +43,7 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
     /// Zero until the merger has named it.
     BundleIndex start = 0;
     bool is_pending = true;
-    /// After a failure. A more current copy of the log may have returned by then.
-    Instant retry_time;
+    Instant answer_time;
   };
 
   void handle_frame(const Frame& frame);
@@ -64,6 +63,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   /// one.
   bool has_further_salvage() const;
   /// Requests the units after the viewer's last bundle, which the incarnation cannot output any more.
+  /// The last request was for the same bundle, and its answer is probably still current.
+  bool is_salvage_answer_current() const;
   bool move_to_salvage();
   /// Closes the session if it returns null, so that the viewer resumes instead of missing the salvage.
   Feed* find_salvage_feed(const ChannelEntry& channel, BundleIndex index);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/core/checksum.h"
+#include "protocol/peer/live_salvage.h"
 
 namespace tracksplit {
 namespace {
@@ -20,10 +21,12 @@ OutputUnit make_unit(Source source, BundleIndex index, const std::string& conten
 }  // namespace
 
 Bundle ScriptedChannel::make_bundle(ChannelId channel, BundleIndex index, size_t output_index) {
+  const BundleIndex frame_index =
+      index < first_live_salvage_bundle ? index : LiveSalvageId::find_output_bundle(index);
   const std::string label = std::to_string(to_integer(channel)) + "/" + std::to_string(index);
   return {.index = index,
-          .audio = {.packets = {make_unit(Source::audio, index, label + languages[output_index])}},
-          .video = {.frames = {make_unit(Source::video, index, label + std::string(10'000, 'v'))}}};
+          .audio = {.packets = {make_unit(Source::audio, frame_index, label + languages[output_index])}},
+          .video = {.frames = {make_unit(Source::video, frame_index, label + std::string(10'000, 'v'))}}};
 }
 
 ScriptedMerger::ScriptedMerger(Runtime& runtime, NodeId id, std::map<ChannelId, ScriptedChannel>& channels)
@@ -44,6 +47,7 @@ ScriptedMerger::ScriptedMerger(Runtime& runtime, NodeId id, std::map<ChannelId, 
 void ScriptedMerger::handle_message(Link& link, const Subscribe& request) {
   const ScriptedChannel& channel = channels_.at(request.stream.channel);
   if (channel.leader != id_) return link.send(CloseStream{request.stream, {.code = ErrorCode::unavailable}});
+  if (request.first_bundle >= first_live_salvage_bundle) return send_live_salvage(link, request);
   const BundleIndex last_index = std::max<BundleIndex>(std::ranges::min(channel.released_ends), 1) - 1;
   const BundleIndex first = request.first_bundle.value_or(
       last_index - last_index % ScriptedChannel::join_interval + channel.join_offset);
@@ -60,6 +64,26 @@ void ScriptedMerger::handle_message(Link& link, const CloseStream& close) {
   std::erase_if(subscriptions_, [&](const Subscription& subscription) {
     return subscription.link == link.get_id() && subscription.request.stream == close.stream;
   });
+}
+
+void ScriptedMerger::send_live_salvage(Link& link, const Subscribe& request) {
+  const StreamKey stream = request.stream;
+  const BundleIndex first = *request.first_bundle;
+  link.send(SubscribeAccepted{stream, first, MediaFormat::synthetic, ScriptedChannel::languages});
+  const auto [origin, bundle_count] = LiveSalvageId::decode_index(first);
+  for (BundleIndex index = first; index < first + bundle_count; ++index) {
+    link.send(VideoPart{stream, index, true, false, 0us,
+                        ScriptedChannel::make_bundle(stream.channel, index, 0).video});
+    for (size_t output = 0; output < ScriptedChannel::languages.size(); ++output) {
+      link.send(AudioPart{stream, index, static_cast<uint8_t>(output),
+                          ScriptedChannel::make_bundle(stream.channel, index, output).audio});
+    }
+  }
+  OutputEnded end{.stream = stream, .is_interrupted = true};
+  if (const uint64_t count = channels_.at(stream.channel).salvage_bundle_count;
+      count > 0 && bundle_count == 0)
+    end.live_salvage_start = LiveSalvageId{origin, count}.get_first_bundle();
+  link.send(end);
 }
 
 void ScriptedMerger::send_updates() {

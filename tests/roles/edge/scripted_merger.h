@@ -29,6 +29,8 @@ struct ScriptedChannel {
   bool is_ended = false;
   /// Of the end.
   bool is_interrupted = false;
+  /// Of the live salvage, which has no bundles if this is zero.
+  uint64_t salvage_bundle_count = 0;
   bool is_private = false;
   bool announces_catch_up = false;
   Duration hold_time{};
@@ -59,6 +61,7 @@ class ScriptedMerger {
   }
   void handle_message(Link& link, const Subscribe& request);
   void handle_message(Link& link, const CloseStream& close);
+  void send_live_salvage(Link& link, const Subscribe& request);
   void send_updates();
   /// Returns true if the subscription has ended.
   bool send_parts(Subscription& subscription);

@@ -244,6 +244,31 @@ TEST_P(ViewerSessionTest, ViewerReadsEveryIncarnationOfItsTimelineAfterTheNextSh
   EXPECT_TRUE(recording.is_finished);
 }
 
+TEST_F(NativeSessionTest, ViewerRequestsTheLiveSalvageAgainWhenAnotherMergerServes) {
+  channel.announces_catch_up = true;
+  const Recording& recording = add_viewer();
+  simulation.run_for(1s);
+  channel.is_stalled = {true, true};
+  simulation.run_for(1s);
+  ChannelEntry& entry = view.channels.at(first_channel);
+  entry.is_interrupted = true;
+  entry.last_copy = channel.leader;
+  ScriptedChannel& successor = add_channel(ChannelId{20});
+  successor.is_stalled = {true, true};
+  // The first merger answers that it has no salvage.
+  simulation.run_for(70ms);
+
+  channel.salvage_bundle_count = 5;
+  elect_leader(channel, 1);
+  entry.last_copy = channel.leader;
+  view.notify_channel_change(first_channel);
+  successor.is_stalled = {};
+  simulation.run_for(2010ms);
+  EXPECT_EQ(recording.accepted_cursors.back(), (Cursor{ChannelId{20}, 0}));
+  EXPECT_EQ(recording.arrival_times.size(),
+            channel.released_ends[0] + channel.salvage_bundle_count + recording.get_next_bundle());
+}
+
 TEST_P(ViewerSessionTest, OldCursorWaitsForAMergerThatStillReadsTheReplacedIncarnation) {
   simulation.run_for(10s);
   channel.is_stalled = {true, true};
