@@ -200,6 +200,15 @@ void Feed::handle_message(const OutputEnded& ended) {
   notify_all_readers();
 }
 
+bool Feed::reopen_salvage() {
+  if (!is_ended_ || !range_ || range_->first < first_live_salvage_bundle || !has_readers() ||
+      cache_->get_complete_end() == range_->first)
+    return false;
+  is_ended_ = false;
+  last_progress_time_ = runtime_.get_observed_time();
+  return true;
+}
+
 void Feed::fail_readers(Error error) {
   error_ = std::move(error);
   notify_all_readers();

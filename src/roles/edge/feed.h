@@ -73,6 +73,8 @@ class Feed {
   void handle_message(const EncodedAudioPart& part);
   void handle_message(const OutputSuspension& suspension);
   void handle_message(const OutputEnded& ended);
+  /// Returns true if this is an ended live salvage with readers, which now awaits the units of another log.
+  bool reopen_salvage();
   /// Readers detach when they see the error.
   void fail_readers(Error error);
   void set_status(const FeedStatus& status);

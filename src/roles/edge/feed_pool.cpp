@@ -265,6 +265,8 @@ void FeedPool::handle_leader(ChannelId channel, Link& link) {
   for (const auto& [key, route] : get_routes(channel)) {
     discard_feed_if_stale(*route);
     discard_salvage_answer(*route->feed);
+    // A delay can keep viewers in a salvage until a more current copy of its log returns.
+    if (route->feed->reopen_salvage()) follow_leader(*route);
     if (route->is_tracking_leader) open_subscription(*route, link);
   }
 }

@@ -114,6 +114,27 @@ const std::vector<Release>& LiveSalvageReader::get_salvage(uint64_t unit_count) 
                                                   : build_salvage_prefix(log_.get_config(), units, start);
 }
 
+std::vector<Release> LiveSalvageReader::build_extension(uint64_t unit_count, bool is_final) {
+  const std::span<const Unit> logged_units = remaining_->units;
+  if (unit_count >= logged_units.size() || logged_units.size() > LiveSalvageId::max_unit_count) return {};
+  std::vector<Unit> units = remaining_->references;
+  for (const Unit& unit : logged_units.first(unit_count)) {
+    if (unit.source != Source::video) continue;
+    if (unit.has_flag(unit_flags::keyframe)) units.clear();
+    units.emplace_back(unit).flags |= unit_flags::decode_only;
+  }
+  const std::span<const Unit> further_units = logged_units.subspan(unit_count);
+  const auto next_frame = std::ranges::find(further_units, Source::video, &Unit::source);
+  if (next_frame == further_units.end() || next_frame->has_flag(unit_flags::keyframe)) units.clear();
+  std::ranges::copy(further_units, std::back_inserter(units));
+  BundleIndex start = LiveSalvageId{origin_, unit_count}.get_first_bundle();
+  start += std::ranges::count_if(get_salvage(unit_count), [](const Release& release) {
+    return std::holds_alternative<VideoRelease>(release);
+  });
+  const bool has_ended = gap_until_.video == SourceTime::max() && gap_until_.audio == SourceTime::max();
+  return (is_final || has_ended ? build_salvage : build_salvage_prefix)(log_.get_config(), units, start);
+}
+
 BundleIndex LiveSalvageReader::find_last_resumable_bundle(uint64_t unit_count) {
   if (unit_count <= remaining_->units.size() || remaining_->units.empty()) return 0;
   const BundleIndex start = LiveSalvageId{origin_, unit_count}.get_first_bundle();

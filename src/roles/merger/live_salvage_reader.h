@@ -25,6 +25,10 @@ class LiveSalvageReader {
   BundleIndex find_start() const;
   /// If the log has fewer units, the result has the bundles that do not depend on the others.
   const std::vector<Release>& get_salvage(uint64_t unit_count);
+  /// Returns the bundles of the further units of a longer log, which follow those of get_salvage. The last
+  /// ones are included only if the log has ended or `is_final`, because no longer log can then pair them
+  /// otherwise.
+  std::vector<Release> build_extension(uint64_t unit_count, bool is_final);
   /// See OutputEnded::last_resumable_bundle.
   BundleIndex find_last_resumable_bundle(uint64_t unit_count);
 

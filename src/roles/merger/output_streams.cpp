@@ -258,6 +258,8 @@ void OutputStreams::send_live_salvage(Subscription& subscription, OutputEnded en
     end.live_salvage_start = reader.find_start();
   } else {
     for (const Release& release : reader.get_salvage(unit_count)) send(subscription, release);
+    for (const Release& release : reader.build_extension(unit_count, end.has_salvage && !is_truncated_))
+      send(subscription, release);
     end.last_resumable_bundle = reader.find_last_resumable_bundle(unit_count);
   }
   send_end(subscription, end);

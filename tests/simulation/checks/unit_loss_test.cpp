@@ -1,4 +1,6 @@
+#include "adapters/stage/synthetic_work.h"
 #include "app/admin/cluster_client.h"
+#include "roles/coordinator/pipelines/builtin_pipelines.h"
 #include "simulation/checks/unit_loss_fixture.h"
 
 namespace tracksplit {
@@ -67,6 +69,32 @@ TEST_F(UnitLossTest, LogOfTwoRolledBackDisksEndsWithAnError) {
   get_workload().end_stream();
   run_for(3s);
   expect_error_after_surviving_units();
+}
+
+/// The parameter is `accepts_salvage`.
+class SalvageExtensionTest : public UnitLossTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(AcceptsSalvage, SalvageExtensionTest, testing::Bool());
+
+TEST_P(SalvageExtensionTest, ViewerInTheSalvageOfAnOutdatedCopyGetsTheUnitsOfAReturningMajority) {
+  plan.workloads.front().accepts_salvage = GetParam();
+  plan.workloads.front().request.playout_delay = 3s;
+  const StageConfig slow = make_synthetic_stage_config({.delay = 900ms});
+  plan.cluster.policy.pipelines = {make_synthetic_pipeline({slow, slow, slow, slow})};
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  const Recording& recording = add_viewer({first_incarnation, 0}, false);
+  run_for(3s);
+  ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
+  for (const size_t index : {0, 1}) replicas[index]->host.pause();
+  // The ingest would otherwise give those units to the remaining replica.
+  restart_nodes(Role::ingest);
+  ASSERT_TRUE(run->get_simulation().run_until(
+      [&] { return recording.viewer->get_cursor().value().next_bundle > first_live_salvage_bundle; }, 5s));
+  get_network().heal_partitions();
+  for (const size_t index : {0, 1}) replicas[index]->host.resume();
+  run_for(8s);
+  ASSERT_EQ(recording.viewer->get_cursor().value().incarnation, get_workload().get_current_incarnation());
+  EXPECT_THAT(subtract_units(acknowledged_units, recording.units), IsEmpty());
+  finish_run();
 }
 
 /// The publisher and two mergers fail, and an operator ends the channel. The parameter is `accepts_salvage`.
