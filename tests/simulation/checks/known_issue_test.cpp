@@ -26,25 +26,6 @@ TEST_F(KnownLossTest, PlainViewerThatResumesInsideItsLiveSalvageGetsTheLastFrame
   EXPECT_THAT(skipped_units, IsEmpty());
 }
 
-TEST_F(KnownLossTest, LiveViewerGetsTheUnitsOfAPartitionedMajority) {
-  ASSERT_NO_FATAL_FAILURE(start_channel());
-  const Recording& recording = add_viewer({first_incarnation, 0}, false);
-  run_for(1s);
-  ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
-  for (const SimulatedNode& node : get_cluster().get_nodes()) {
-    if (&node == replicas[0] || &node == replicas[1]) continue;
-    for (const size_t index : {0, 1}) get_network().partition(replicas[index]->host, node.host);
-  }
-  run_for(5s);
-  ASSERT_EQ(get_workload().get_incarnation_count(), 2);
-  ASSERT_EQ(recording.viewer->get_cursor().value().incarnation, get_workload().get_current_incarnation());
-  const UnitSet missing_units = subtract_units(acknowledged_units, recording.units);
-  if (!missing_units.empty() && std::ranges::includes(exposed_units, missing_units))
-    GTEST_SKIP() << "known issue: the outdated replica lacks missing_count=" << missing_units.size()
-                 << " units";
-  EXPECT_THAT(missing_units, IsEmpty());
-}
-
 TEST_F(KnownLossTest, SpareCopiesALogBeforeItsLastHolderIsErased) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
   ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());

@@ -45,6 +45,21 @@ TEST_F(UnitLossTest, ViewerResumesInsideTheLiveSalvageOfAnEndedShowAfterItsQuoru
   EXPECT_THAT(subtract_units(subtract_units(acknowledged_units, first.units), second.units), IsEmpty());
 }
 
+TEST_F(UnitLossTest, LiveViewerGetsTheUnitsOfAPartitionedMajority) {
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  const Recording& recording = add_viewer({first_incarnation, 0}, false);
+  run_for(1s);
+  ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
+  for (const SimulatedNode& node : get_cluster().get_nodes()) {
+    if (&node == replicas[0] || &node == replicas[1]) continue;
+    for (const size_t index : {0, 1}) get_network().partition(replicas[index]->host, node.host);
+  }
+  run_for(5s);
+  ASSERT_EQ(get_workload().get_incarnation_count(), 2);
+  ASSERT_EQ(recording.viewer->get_cursor().value().incarnation, get_workload().get_current_incarnation());
+  EXPECT_THAT(subtract_units(acknowledged_units, recording.units), IsEmpty());
+}
+
 TEST_F(UnitLossTest, IncompleteLastCopyEndsWithAnErrorIfTheIngestFailsToo) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
   ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
