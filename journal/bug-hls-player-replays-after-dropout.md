@@ -7,4 +7,4 @@
 - **Fix:** After a playlist timeout, hls.js resumes with its buffer if the edge still answers. Any other restart in the same incarnation, as after an edge
   failure or a pause, starts no earlier than the position at which playback stopped.
 - **Cost:** One more request to the edge for each timeout. Browsers that play HLS natively still choose their own start position.
-- **Test:** `tests/player/hls_continuity_test.mjs`.
+- **Test:** `hls_continuity_test.mjs` and the first of `hls_source_test.mjs` in `tests/player`, which were seen to fail without the fix.

@@ -7,3 +7,5 @@
   A player with a token first asks the `access` path, because an expired token would get no new connection.
 - **Cost:** On such a link, and in the first seconds of playback, a change can take 2 s longer, and the buffer has to cover a handshake. In Firefox the same steps now gave no black, and one freeze of 0.31 s.
 - **Test:** "changes its language on a slow link" in `tests/player/stream_client_test.mjs`, which was seen to fail without the fix.
+  `test_language_changes_on_a_slow_link_keep_the_picture` in `weak_link_test.py` repeats the steps in both browsers. Without the fix, one run in Firefox froze for 8.5 s, but one in Chromium passed.
+- **Still open** [over HLS](bug-hls-language-changes-freeze-slow-link.md).

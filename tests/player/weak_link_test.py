@@ -7,14 +7,18 @@ import math
 import os
 import signal
 import sys
+import time
 import unittest
 from contextlib import closing
 
 from browsers import wait_for_page
 from lossy_link import LossyLink, enter_network_namespace
+from recording import take_recording
 from sync_fixture import SyncFixture
 
 SKIP_STATUS = 77
+# Two connections that share the link lose the picture for over 6 s.
+MAX_FREEZE_S = 2
 
 
 class WeakLinkTest(SyncFixture):
@@ -46,6 +50,22 @@ class WeakLinkTest(SyncFixture):
         self.expect_height(540, "recovery")
         self.assertEqual(self.recording.find_older_pictures(), [])
         self.assertIsNone(self.browser.evaluate_expression("window.hasFailed"))
+
+    def test_language_changes_on_a_slow_link_keep_the_picture(self) -> None:
+        link = self.enterContext(closing(LossyLink(self.session.list_http_ports(), 0.02, 0)))
+        self.expect_height(540, "start")
+        link.rate_bps.value = 400_000
+        self.expect_height(180, "400 kbit/s")
+        take_recording(self.browser)
+        start_s = time.time()
+        for language in 4 * ("fr", "es"):
+            self.browser.evaluate_expression(f"player.language = '{language}'")
+            time.sleep(1)
+        time.sleep(4)
+        recording = take_recording(self.browser)
+        self.assertEqual(self.browser.evaluate_expression("player.language"), "es")
+        self.assertEqual(recording.find_older_pictures(), [])
+        self.assertLess(max(recording.get_intervals_s(start_s, time.time())), MAX_FREEZE_S)
 
 
 if __name__ == "__main__":
