@@ -38,6 +38,7 @@ struct NodeStatus {
   bool is_connected = false;
   /// The node is connected, but has missed its last heartbeats.
   bool is_suspected = false;
+  Instant connect_time;
   Instant disconnect_time;
   /// While it is disconnected, its replicas move from this time on.
   Instant repair_time;

@@ -1,4 +1,5 @@
 #include "adapters/directory/orphans.h"
+#include "protocol/peer/control_messages.h"
 #include "protocol/peer/stream_messages.h"
 #include "simulation/checks/scripted_run.h"
 
@@ -164,6 +165,38 @@ TEST_P(LiveLastCopyTest, StaysWhenTheMajorityIsLostAfterSparesHaveCopiedIt) {
   run_for(2s);
   EXPECT_TRUE(find_entry()->has_lost_majority);
   EXPECT_EQ(find_entry()->last_copy, remaining_id);
+}
+
+TEST_P(LiveLastCopyTest, NewCoordinatorChoosesNoSpareBeforeTheReplicaHasReported) {
+  plan.cluster.node_counts[Role::merger] = 6;
+  SimulatedNode* awaited_merger = nullptr;
+  start_run([&](const SimulatedRuntime& sender, const SimulatedRuntime&, const Frame& frame) {
+    if (awaited_merger != nullptr && &sender == &awaited_merger->host && frame.type == RegisterNode::type)
+      std::exchange(awaited_merger, nullptr)->host.pause();
+  });
+  std::vector<SimulatedNode*> majority = list_replicas();
+  SimulatedNode& remaining = *majority[GetParam()];
+  std::erase(majority, &remaining);
+  for (SimulatedNode* merger : majority) SimulatedCluster::kill_node(*merger);
+  run_for(6s);
+  ASSERT_EQ(find_entry()->last_copy, remaining.data.id);
+
+  std::vector<SimulatedNode*> spares;
+  for (const NodeId id : find_entry()->replicas) spares.push_back(get_cluster().find_node(id));
+  std::erase(spares, &remaining);
+  for (SimulatedNode* spare : spares) spare->host.pause();
+  awaited_merger = &remaining;
+  for (SimulatedNode* coordinator : get_cluster().list_nodes(Role::coordinator)) {
+    SimulatedCluster::kill_node(*coordinator);
+    get_cluster().start_node(*coordinator);
+  }
+  ASSERT_TRUE(run->get_simulation().run_until([&] { return awaited_merger == nullptr; }, 10s));
+  for (SimulatedNode* spare : spares) spare->host.resume();
+  run_for(2 * orphan_report_interval);
+  for (const SimulatedNode* spare : spares) EXPECT_NE(find_entry()->last_copy, spare->data.id);
+  remaining.host.resume();
+  run_for(1s);
+  EXPECT_NE(find_entry()->last_copy, NodeId::none);
 }
 
 TEST_P(LiveLastCopyTest, SalvagesOfTwoOutagesShareNoIndex) {

@@ -56,6 +56,7 @@ LastCopySelector::Survey LastCopySelector::survey_holders(const ChannelEntry& ch
     const NodeStatus& status = state_.get_status(merger);
     const bool is_silent = status.report_time < state_.now() - report_lifetime;
     survey.has_leader |= status.is_connected && !(is_silent && channel.is_interrupted);
+    survey.has_pending_report |= status.is_connected && state_.now() - status.connect_time < report_lifetime;
   }
   return survey;
 }
@@ -84,6 +85,7 @@ NodeId LastCopySelector::choose_last_copy(const ChannelEntry& channel, const std
   if (awaits_reports && survey.has_leader && copies_.contains({channel.id, channel.last_copy}))
     return channel.last_copy;
   if (survey.has_leader || best == nullptr) return NodeId::none;
+  if (survey.has_pending_report) return channel.last_copy;
   if (!is_last_copy_provisional(channel) || holders.size() == 1) return survey.best_holder;
   const bool has_lost_merger = has_lost_holder(channel, state_.get_view().get_nodes());
   if (has_lost_merger && channel.state == ChannelState::ended) return survey.best_holder;

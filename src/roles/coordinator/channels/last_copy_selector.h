@@ -31,6 +31,8 @@ class LastCopySelector {
     bool has_all_reports = true;
     /// A running holder sends no report.
     bool has_leader = false;
+    /// A holder has just connected, and has not had the time to report.
+    bool has_pending_report = false;
   };
 
   /// Returns null unless the report is from the current connection of `merger` and the current placement.

@@ -92,7 +92,8 @@ std::optional<std::string> NodeRegistry::register_node(NodeEntry node, Duration 
     state_.get_status(node.id).return_time = state_.now();
   node.is_avoided = previous != nullptr && previous->is_avoided;
   state_.put_node(node);
-  state_.get_status(node.id).is_connected = true;
+  if (!std::exchange(state_.get_status(node.id).is_connected, true))
+    state_.get_status(node.id).connect_time = state_.now();
   state_.get_status(node.id).start_time = start_time;
   return std::nullopt;
 }
