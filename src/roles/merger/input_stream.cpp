@@ -36,6 +36,8 @@ constexpr Duration min_backlog = 250ms;
 constexpr Duration max_replica_lag = 1s;
 /// A waiting backup repeats its request far more often.
 constexpr Duration backup_timeout = default_timing.close_timeout;
+/// InputProgress::replicated_end advances in such steps, so that most acknowledgements need no extension.
+constexpr uint64_t min_replicated_unit_count = 16;
 
 Source get_other_source(Source source) { return source == Source::video ? Source::audio : Source::video; }
 
@@ -528,9 +530,16 @@ void InputStream::acknowledge_units(LogIndex commit_index, LogIndex replicated_i
     if (!is_superseded || !progress.rejected.empty()) {
       std::optional<Error> cause = progress.is_ended ? end_cause_ : std::nullopt;
       publisher_->link->send(InputProgress{publisher_->stream, std::move(progress), std::move(cause),
-                                           describe_suspension(), publisher_->replicated_end});
+                                           describe_suspension(), take_replicated_end()});
     }
   }
+}
+
+PerSource<uint64_t> InputStream::take_replicated_end() {
+  const PerSource<uint64_t>& end = publisher_->replicated_end;
+  if (end.video + end.audio - publisher_->announced_unit_count < min_replicated_unit_count) return {};
+  publisher_->announced_unit_count = end.video + end.audio;
+  return end;
 }
 
 std::optional<InputSuspension> InputStream::describe_suspension() const {

@@ -92,6 +92,8 @@ class InputStream {
     PerSource<uint64_t> replicated_end;
     PerSource<uint64_t> unreplicated_end;
     LogIndex unreplicated_index{};
+    /// The sum of the last `replicated_end` that was sent.
+    uint64_t announced_unit_count = 0;
   };
   /// From the ChannelEntry.
   struct Timeline {
@@ -179,6 +181,8 @@ class InputStream {
   /// A video gap counts as the start too: it releases bundles without video, and no frame may precede those.
   bool has_video_started() const { return input_.sources.video.get_end_time() != SourceTime::min(); }
   void queue_progress();
+  /// Returns the value for the next InputProgress.
+  PerSource<uint64_t> take_replicated_end();
   std::optional<InputSuspension> describe_suspension() const;
   /// Of a stream that has ended. It is empty unless the cause was a lack of capacity.
   const std::string& get_end_reason() const {
