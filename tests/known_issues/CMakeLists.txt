@@ -7,13 +7,14 @@ foreach(path IN LISTS case_paths)
 endforeach()
 
 # Further arguments go to the simulator.
-function(add_known_seeds_test profile expected_kinds)
-  add_test(NAME known_issue.simulated_${profile}
+function(add_known_seeds_test name profile expected_kinds)
+  add_test(NAME known_issue.simulated_${name}
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_seeds.sh $<TARGET_FILE:simulate> ${expected_kinds}
                    --profile ${profile} --jobs 8 ${ARGN})
-  set_tests_properties(known_issue.simulated_${profile} PROPERTIES LABELS "fault_scenario;known_issue" PROCESSORS 8
+  set_tests_properties(known_issue.simulated_${name} PROPERTIES LABELS "fault_scenario;known_issue" PROCESSORS 8
                                                                    SKIP_RETURN_CODE 77 TIMEOUT 900)
 endfunction()
 
-add_known_seeds_test(shortages "stall|needless_suspension|wrong_survivor" --first-seed 70001 --seed-count 100)
-add_known_seeds_test(double_failures "stall" --first-seed 1001 --seed-count 200)
+add_known_seeds_test(shortages shortages "stall|needless_suspension|wrong_survivor" --first-seed 70001 --seed-count 100)
+add_known_seeds_test(double_failures double_failures "stall" --first-seed 1001 --seed-count 200)
+add_known_seeds_test(slow_last_copy double_failures "stall" --first-seed 860233 --seed-count 1)

@@ -79,8 +79,12 @@ void CutoffController::record_progress(Instant now) {
 
 void CutoffController::set_announced_cutoff(const ChannelRank& cutoff, Instant now) {
   // Adopting it lets this ingest prevent a raise while its own channels are late.
-  if (cutoff < get_cutoff()) lower_proposal(cutoff, now);
+  limit_cutoff(cutoff, now);
   announced_cutoff_ = cutoff;
+}
+
+void CutoffController::limit_cutoff(const ChannelRank& cutoff, Instant now) {
+  if (cutoff < get_cutoff()) lower_proposal(cutoff, now);
 }
 
 void CutoffController::update_proposal(Instant now, const Conditions& conditions,

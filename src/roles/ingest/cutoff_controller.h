@@ -33,6 +33,8 @@ class CutoffController {
   void record_progress(Instant now);
   /// `cutoff` is the smallest proposal of all ingests.
   void set_announced_cutoff(const ChannelRank& cutoff, Instant now);
+  /// Lowers the proposal to `cutoff`, unless the cutoff is already that low.
+  void limit_cutoff(const ChannelRank& cutoff, Instant now);
   /// Call it several times per second.
   void update_proposal(Instant now, const Conditions& conditions, const ListRanks& list_ranks);
 

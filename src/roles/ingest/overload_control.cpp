@@ -68,6 +68,9 @@ void OverloadControl::update_cutoffs() {
   has_spare_mergers_ =
       nodes_.size() > 1 && directory_.is_coordinator_reachable() &&
       std::ranges::count_if(directory_.get_nodes(), is_spare) >= std::ptrdiff_t{replication_factor};
+  for (const auto& [leader, queue] : queues_) {
+    for (const ChannelId channel : queue.list_overdue_channels()) suspend_overdue_channel(channel, leader);
+  }
   for (auto& [id, node] : nodes_) {
     const bool is_self = id == directory_.get_self_id();
     node.controller.update_proposal(runtime_.now(),
@@ -87,9 +90,26 @@ void OverloadControl::update_cutoffs() {
   });
 }
 
+void OverloadControl::suspend_overdue_channel(ChannelId id, NodeId leader) {
+  const ChannelEntry* channel = directory_.find_channel(id);
+  // A move is better than a suspension.
+  if (channel == nullptr || has_spare_mergers_ || is_quorum_recovering(*channel)) return;
+  const std::vector<NodeId> mergers = list_limiting_mergers(*channel, leader);
+  if (mergers.empty()) return;
+  const NodeId merger = std::ranges::count(mergers, leader) != 0 ? leader : mergers.front();
+  const ChannelRank rank = get_channel_rank(*channel);
+  if (rank >= get_cutoff(merger)) return;
+  if (const std::vector<ChannelRank> ranks = list_ranks(merger); !ranks.empty() && rank > ranks.front())
+    nodes_.at(merger).controller.limit_cutoff(rank, runtime_.now());
+}
+
 SendQueue* OverloadControl::find_queue(NodeId leader, const std::vector<NodeId>& mergers) {
   if (mergers.empty()) return nullptr;
-  SendQueue& queue = queues_.try_emplace(leader, runtime_).first->second;
+  const auto get_rank = [this](ChannelId id) {
+    const ChannelEntry* channel = directory_.find_channel(id);
+    return channel == nullptr ? no_cutoff : get_channel_rank(*channel);
+  };
+  SendQueue& queue = queues_.try_emplace(leader, runtime_, get_rank).first->second;
   SendQueue::Conditions conditions;
   for (const NodeId merger : mergers) {
     const MergerLag& lag = nodes_.at(merger).lag;

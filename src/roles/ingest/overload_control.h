@@ -65,6 +65,8 @@ class OverloadControl {
     ChannelRank sent_proposal = no_cutoff;
   };
 
+  /// Lowers a merger's cutoff to the overdue channel `id`, unless that is its highest.
+  void suspend_overdue_channel(ChannelId id, NodeId leader);
   std::vector<ChannelRank> list_ranks(NodeId node) const;
 
   Runtime& runtime_;

@@ -4,6 +4,7 @@
 
 #include "base/core/timing.h"
 #include "protocol/stored/directory_entries.h"
+#include "roles/ingest/lateness_meter.h"
 #include "roles/ingest/leader_stream.h"
 
 // journal/overload.md has the measurements behind these values.
@@ -24,6 +25,10 @@ constexpr Duration min_in_flight_duration = 30ms;
 /// The other queues see the same spare capacity, and the results of a unit cost their time only later.
 constexpr double increase_gain = 1.0 / 3;
 constexpr Duration max_acknowledgement_gap = default_timing.silence_timeout;
+constexpr Duration min_deep_shortage_lateness = 3 * max_batch_duration;
+constexpr double max_deep_shortage_speed = 0.5;
+/// The rest of max_output_delay is for one commit of mergers that overrun.
+constexpr Duration max_deferred_time = max_output_delay - 700ms;
 /// The cutoff has fallen by then, unless the stream waits for a failover.
 constexpr Duration max_merger_queue_time = max_output_delay * 3 / 4;
 
@@ -60,8 +65,42 @@ bool SendQueue::is_blocked() const {
                                     *acknowledgement_time_ - gap_end_time_ > 2 * max_acknowledgement_gap);
 }
 
+bool SendQueue::has_deep_shortage() const {
+  if (!conditions_.lag.is_overrunning || is_blocked()) return false;
+  const Instant start =
+      std::max({first_acknowledgement_time_, stall_end_time_, runtime_.now() - LatenessMeter::window});
+  const Duration duration = runtime_.now() - start;
+  if (duration < max_acknowledgement_gap) return false;
+  size_t served_count = 0;
+  size_t late_count = 0;
+  double unit_rate = 0;
+  for (const LeaderStream* stream : streams_) {
+    if (stream->is_suspended()) continue;
+    ++served_count;
+    late_count += stream->get_lateness() >= min_deep_shortage_lateness ? 1 : 0;
+    unit_rate += stream->get_unit_rate();
+  }
+  const auto unit_count =
+      acknowledgement_times_.end() - std::ranges::lower_bound(acknowledgement_times_, start);
+  return 2 * late_count > served_count &&
+         static_cast<double>(unit_count) < max_deep_shortage_speed * unit_rate * to_seconds(duration);
+}
+
+std::vector<ChannelId> SendQueue::list_overdue_channels() const {
+  if (!has_deep_shortage()) return {};
+  std::vector<ChannelId> channels;
+  for (const LeaderStream* stream : streams_) {
+    if (stream->is_answered() && !stream->is_suspended() && stream->get_deferred_time() >= max_deferred_time)
+      channels.push_back(stream->get_key().channel);
+  }
+  return channels;
+}
+
 void SendQueue::record_acknowledgement(Duration delay, Duration round_trip_time) {
   const Instant now = runtime_.now();
+  if (!acknowledgement_time_) first_acknowledgement_time_ = now;
+  acknowledgement_times_.push_back(now);
+  while (now - acknowledgement_times_.front() > LatenessMeter::window) acknowledgement_times_.pop_front();
   const Duration gap = now - std::exchange(acknowledgement_time_, now).value_or(now);
   if (gap > max_acknowledgement_gap) gap_end_time_ = now;
   if (gap > 2 * max_acknowledgement_gap) stall_end_time_ = now;
@@ -102,8 +141,13 @@ void SendQueue::send_units() {
   // An announcement alone does not show that the mergers carry less than they have in flight.
   if (!limit_) limit_ = std::max(static_cast<double>(in_flight_count), headroom);
   const double limit = std::max(*limit_, min_limit_);
+  const bool sends_by_rank = has_deep_shortage();
+  const auto get_rank_order = [this](const LeaderStream* stream) {
+    return std::pair(stream->count_units_in_flight() != 0, get_rank_(stream->get_key().channel));
+  };
   while (!waiting.empty() && static_cast<double>(in_flight_count) + batch_size <= limit) {
-    const auto next = std::ranges::max_element(waiting, {}, get_send_priority);
+    const auto next = sends_by_rank ? std::ranges::min_element(waiting, {}, get_rank_order)
+                                    : std::ranges::max_element(waiting, {}, get_send_priority);
     in_flight_count += (*next)->send_deferred_units((*next)->count_units_in(batch_duration));
     if (!can_send(**next)) waiting.erase(next);
   }

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <deque>
+#include <functional>
 #include <optional>
 #include <vector>
 
 #include "base/net/runtime.h"
+#include "protocol/peer/channel_rank.h"
 #include "protocol/peer/stream_messages.h"
 
 namespace tracksplit {
@@ -12,7 +15,8 @@ class LeaderStream;
 
 /// Schedules an ingest's paced streams to one leader. It keeps in flight only what the mergers commit within
 /// a target delay. An acknowledgement needs two loops and two disks, so it measures the slowest of
-/// them. The oldest unit goes first, which shares a brief overload equally.
+/// them. The oldest unit goes first, which shares a brief overload equally. In a deep shortage of CPU time
+/// the highest rank goes first, because the units of a channel that is then suspended cannot be recalled.
 class SendQueue {
  public:
   struct Conditions {
@@ -22,8 +26,10 @@ class SendQueue {
     bool has_cutoff = false;
   };
 
-  explicit SendQueue(Runtime& runtime)
-      : runtime_(runtime), timer_(runtime.create_timer([this] { send_units(); })) {}
+  SendQueue(Runtime& runtime, std::function<ChannelRank(ChannelId)> get_rank)
+      : runtime_(runtime),
+        get_rank_(std::move(get_rank)),
+        timer_(runtime.create_timer([this] { send_units(); })) {}
 
   void add_stream(LeaderStream& stream) { streams_.push_back(&stream); }
   void remove_stream(LeaderStream& stream) { std::erase(streams_, &stream); }
@@ -36,14 +42,21 @@ class SendQueue {
   /// The acknowledgements have stopped suddenly, or have only just resumed. Those of a slow leader have
   /// repeated gaps instead.
   bool is_blocked() const;
+  /// Returns the channels that a deep shortage would make miss max_output_delay unless they are suspended
+  /// now.
+  std::vector<ChannelId> list_overdue_channels() const;
   bool waits_for_disk() const {
     return conditions_.lag.lacks_disk_bandwidth && !conditions_.lag.is_overrunning;
   }
 
  private:
   void send_units();
+  /// The mergers overrun, most streams are late, and under half of their input is acknowledged. Neither a
+  /// pause with its backlog nor the burst of one channel counts.
+  bool has_deep_shortage() const;
 
   Runtime& runtime_;
+  std::function<ChannelRank(ChannelId)> get_rank_;
   std::unique_ptr<Timer> timer_;
   std::vector<LeaderStream*> streams_;
   Conditions conditions_;
@@ -55,6 +68,9 @@ class SendQueue {
   /// When the last long gap between acknowledgements ended, and the last one of twice that length.
   Instant gap_end_time_;
   Instant stall_end_time_;
+  /// One per unit, for the last LatenessMeter::window.
+  std::deque<Instant> acknowledgement_times_;
+  Instant first_acknowledgement_time_;
 };
 
 }  // namespace tracksplit

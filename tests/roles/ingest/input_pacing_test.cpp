@@ -178,6 +178,23 @@ TEST_F(InputPacingTest, PauseAndItsBacklogSuspendNothing) {
   EXPECT_LE(get_backlog(ChannelId{channel_count}), 20ms);
 }
 
+TEST_F(InputPacingTest, PauseOfAnOverrunningMergerSuspendsNothing) {
+  mergers[0]->announce_lag({.is_lagging = true, .is_overrunning = true});
+  run_merger(1200, 1s);
+  run_merger(0, 1500ms);
+  run_merger(700, 12s);
+  EXPECT_EQ(suspension_count, 0);
+  EXPECT_LE(get_backlog(ChannelId{channel_count}), 20ms);
+}
+
+TEST_F(InputPacingTest, DeepShortageOfCpuTimeServesTheHighestChannelFirst) {
+  mergers[0]->announce_lag({.is_lagging = true, .is_overrunning = true});
+  run_merger(1200, 1s);
+  run_merger(200, 5s);
+  EXPECT_THAT(suspended_indexes, AllOf(Contains(5), Not(Contains(0))));
+  EXPECT_LT(max_backlog / 1ms, 900);
+}
+
 TEST_F(InputPacingTest, RepeatedDeficitsThatMakeNoChannelLateSuspendNothing) {
   for (const auto& [units_per_second, duration] : {std::pair(0, 500ms), {300, 2000ms}, {500, 6000ms}}) {
     run_merger(units_per_second, duration);
