@@ -60,6 +60,14 @@ std::optional<ArrivalHistory::Progress> ArrivalHistory::add_unit(const Unit& uni
   return progress;
 }
 
+void ArrivalHistory::add_old_unit(SourceTime timestamp, Instant now) {
+  if (!ranges_.empty() && timestamp <= ranges_.back().last) return;
+  const Duration max_offset = now.time_since_epoch() - timestamp.time_since_epoch();
+  if (ranges_.empty() || has_new_session_ || ranges_.back().offset > max_offset)
+    return start_range(timestamp, max_offset, now);
+  ranges_.back().last = timestamp;
+}
+
 void ArrivalHistory::follow_progress(const Progress& progress, Instant now) {
   if (!is_catching_up(now) || progress.gain <= jitter_tolerance) return;
   lower_provisional_ranges(

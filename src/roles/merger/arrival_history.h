@@ -33,6 +33,8 @@ class ArrivalHistory {
   /// its advance further.
   std::optional<Progress> add_unit(const Unit& unit, Duration unit_interval, Instant now,
                                    std::optional<Duration> max_age = {});
+  /// For a unit that arrived an unknown time before `now`. It is assumed to have the offset of the last one.
+  void add_old_unit(SourceTime timestamp, Instant now);
   /// The other source has made `progress`, and a stall delays both.
   void follow_progress(const Progress& progress, Instant now);
   /// The timestamps of the next unit are unrelated to the earlier ones.

@@ -62,7 +62,7 @@ bool PlayoutClock::is_needed(const ChannelConfig& config) {
 void PlayoutClock::observe_record(const ChannelConfig& config, const Record& record, Instant now,
                                   std::optional<Duration> max_age) {
   if (!is_needed(config)) return;
-  observe_old_record(record, now);
+  track_session(record, now);
   const auto* logged = std::get_if<UnitRecord>(&record);
   if (logged == nullptr || logged->unit.has_flag(unit_flags::decode_only)) return;
   if (histories_ == nullptr) {
@@ -79,6 +79,15 @@ void PlayoutClock::observe_record(const ChannelConfig& config, const Record& rec
 }
 
 void PlayoutClock::observe_old_record(const Record& record, Instant now) {
+  track_session(record, now);
+  const auto* logged = std::get_if<UnitRecord>(&record);
+  if (logged == nullptr || !has_playout_delay_ || logged->unit.has_flag(unit_flags::decode_only)) return;
+  // Otherwise the bundle of a lagging source's unit would count from the other source's earlier arrival.
+  if (find_observed_arrival(logged->unit.timestamp, now))
+    (*histories_)[logged->unit.source].add_old_unit(logged->unit.timestamp, now);
+}
+
+void PlayoutClock::track_session(const Record& record, Instant now) {
   if (std::holds_alternative<UnitRecord>(record)) last_unit_time_ = now;
   if (histories_ == nullptr || !std::holds_alternative<TimestampOffsetRecord>(record)) return;
   for (const Source source : all_sources) (*histories_)[source].start_session();

@@ -46,6 +46,7 @@ class PlayoutClock {
     Instant latest_time;
   };
 
+  void track_session(const Record& record, Instant now);
   std::optional<Instant> find_observed_arrival(SourceTime timestamp, Instant now) const;
   Instant find_inferred_arrival(SourceTime timestamp) const;
 

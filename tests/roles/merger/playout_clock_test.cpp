@@ -62,6 +62,25 @@ class PlayoutArrivalTest : public testing::Test {
   std::vector<TimedUnit> units;
 };
 
+TEST_F(PlayoutArrivalTest, LaggingAudioOfABacklogKeepsItsDelay) {
+  constexpr Duration audio_lag = 300ms;
+  const auto make_record = [](Source source, Duration timestamp) {
+    return UnitRecord{Position{},
+                      {.source = source, .timestamp = SourceTime(timestamp), .duration_us = 20'000}};
+  };
+  PlayoutClock clock;
+  for (Duration time = audio_lag; time <= 2s; time += 20ms) {
+    clock.observe_record(config, make_record(Source::video, time), Instant(time));
+    clock.observe_record(config, make_record(Source::audio, time - audio_lag), Instant(time));
+  }
+  for (Duration time = 2020ms; time <= 3s; time += 20ms) {
+    clock.observe_old_record(make_record(Source::video, time), Instant(3s));
+    clock.observe_old_record(make_record(Source::audio, time - audio_lag), Instant(3s));
+  }
+  EXPECT_EQ(clock.compute_hold_time(SourceTime(1900ms), playout_delay, Instant(3s)) / 1ms,
+            (1900ms + audio_lag + playout_delay - 3s) / 1ms);
+}
+
 TEST_F(PlayoutArrivalTest, StallWithDroppedFramesIsHidden) {
   add_units(Source::audio, 20ms);
   add_units(Source::video, 40ms, 0s, 4300ms);
