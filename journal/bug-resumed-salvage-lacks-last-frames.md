@@ -7,7 +7,7 @@
   with the salvage of that origin, after `BundlesSkipped`. Any leader whose input has ended serves live salvages. A merger also reads a salvage again once its log has changed.
 - **Cost:** one more round trip to the merger for such a viewer.
 - **What remains:**
-  - A plain viewer needs a new incarnation id for each jump of the index, and only one is reserved.
+  - A plain viewer needs a new incarnation id for each jump of the index, and [two are reserved](bug-plain-viewer-skips-last-frames.md).
   - If the video lags and the cursor is already beyond the common bundles, the rest is audio. Only the missing frames tell how much of it the viewer has, and no running merger holds them. It is skipped rather than repeated.
 - **Test:** `SalvageResumeTest` and `UnitLossTest.ViewerResumesInsideTheLiveSalvageOfAnEndedShowAfterItsQuorumHasReturned`. The second, and the first with a lag of 60 ms, were seen to fail without the fix.
-  The new read of a changed log has no test of its own. `KnownLossTest.PlainViewerThatResumesInsideItsLiveSalvageGetsTheLastFrames` is the expected failure.
+  The new read of a changed log has no test of its own. `KnownLossTest.ViewerThatResumesBeyondTheFramesOfAShorterLogGetsTheLastAudio` is the expected failure.

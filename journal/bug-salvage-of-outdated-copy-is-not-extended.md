@@ -8,4 +8,4 @@
 - **Cost:** one more subscription per change of source. A few frames or packets at the seam are in bundles of their own.
 - **What remains:** a longer copy that has neither its end nor a lost majority omits its last unpaired units, because a still longer one would pair them differently. A viewer that has already moved
   to the successor does not go back.
-- **Test:** `SalvageExtensionTest`, seen to fail without the fix.
+- **Test:** `SalvageExtensionTest`, seen to fail without the fix. `KnownLossTest.SalvageThatOneReturningMergerExtendsHasItsLastFrames` is the expected failure.

@@ -37,7 +37,8 @@ def find_salvaged_incarnations(record: Record) -> dict[int, int]:
         cursors = [message.cursor for _, message in client.events if isinstance(message, WatchAccepted)]
         incarnations.update((later.incarnation, earlier.incarnation) for earlier, later in pairwise(cursors)
                             if earlier.next_bundle < FIRST_LIVE_SALVAGE_BUNDLE <= later.next_bundle)
-    return incarnations
+    # The salvage of a shorter log continues under the next id.
+    return {salvage + 1: lost for salvage, lost in incarnations.items() if salvage != lost} | incarnations
 
 
 def is_loss_reported(record: Record, event: Event) -> bool:

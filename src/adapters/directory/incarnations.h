@@ -40,11 +40,20 @@ const ChannelEntry* find_previous_incarnation(const View& view, ChannelId later)
   return nullptr;
 }
 
-/// Returns the incarnation whose ChannelEntry::salvage_incarnation is `id`, or null.
+/// The ids that are reserved from ChannelEntry::salvage_incarnation on. The second one is for a viewer whose
+/// live salvage continues with that of a shorter log.
+inline constexpr uint64_t salvage_incarnation_count = 2;
+
+inline bool is_salvage_incarnation(const ChannelEntry& channel, ChannelId id) {
+  return channel.salvage_incarnation != ChannelId::none && id >= channel.salvage_incarnation &&
+         to_integer(id) - to_integer(channel.salvage_incarnation) < salvage_incarnation_count;
+}
+
+/// Returns the incarnation that has reserved `id` for its live salvage, or null.
 template <class View>
 const ChannelEntry* find_salvaged_incarnation(const View& view, ChannelId id) {
   for (auto item = view.get_channels().lower_bound(id); item != view.get_channels().begin();) {
-    if ((--item)->second.salvage_incarnation == id) return &item->second;
+    if (is_salvage_incarnation((--item)->second, id)) return &item->second;
   }
   return nullptr;
 }

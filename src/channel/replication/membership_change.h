@@ -11,6 +11,8 @@ struct Placement {
   uint32_t version = 0;
   std::vector<NodeId> replicas;
   std::vector<NodeId> retiring;
+  /// The holder that serves the log while it has no leader.
+  NodeId last_copy = NodeId::none;
 };
 
 /// Returns the next step from the committed membership `current` toward `placement`, if one is possible now.

@@ -32,9 +32,11 @@ bool Recovery::may_receive_entries() const {
 }
 
 bool Recovery::may_fetch() const {
-  return has_adopted_term() ||
-         (environment_.now >= first_answer_deadline_ && find_most_current_peer() != NodeId::none &&
-          !is_voter(get_most_current_membership(), environment_.self));
+  if (has_adopted_term()) return true;
+  // The deadline only avoids a duplicate of a leader's transfer, and a log with a last copy has no leader.
+  return (environment_.now >= first_answer_deadline_ || answers_.contains(placement_.last_copy)) &&
+         find_most_current_peer() != NodeId::none &&
+         !is_voter(get_most_current_membership(), environment_.self);
 }
 
 void Recovery::handle_tick(bool has_leader) {

@@ -192,7 +192,7 @@ void ClusterState::reserve_salvage_incarnation(ChannelId id) {
       find_next_incarnation(view_, channel.name, id) != nullptr)
     return;
   channel.salvage_incarnation = next_channel_id_;
-  reserve_channel_id(channel.salvage_incarnation);
+  reserve_channel_id(ChannelId{to_integer(channel.salvage_incarnation) + salvage_incarnation_count - 1});
   put_channel(std::move(channel));
 }
 

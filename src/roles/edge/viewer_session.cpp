@@ -385,8 +385,15 @@ bool ViewerSession::move_to_successor() {
 bool ViewerSession::has_further_salvage() const {
   if (*next_bundle_ < first_salvage_bundle)
     return feed_->get_status().has_only_salvage || feed_->has_salvage();
-  // Only one id is reserved for the other viewers, and the packager names its files by one salvage.
-  return request_.accepts_salvage && !is_internal_ && *next_bundle_ <= feed_->get_last_resumable_bundle();
+  // The packager names its files by one salvage.
+  return !is_internal_ && *next_bundle_ <= feed_->get_last_resumable_bundle();
+}
+
+ChannelId ViewerSession::choose_salvage_incarnation(const ChannelEntry& channel) const {
+  if (request_.accepts_salvage) return stream_incarnation_;
+  const ChannelId next = stream_incarnation_ == channel_ ? channel.salvage_incarnation
+                                                         : ChannelId{to_integer(stream_incarnation_) + 1};
+  return is_salvage_incarnation(channel, next) ? next : ChannelId::none;
 }
 
 bool ViewerSession::is_salvage_answer_current() const {
@@ -400,7 +407,7 @@ bool ViewerSession::move_to_salvage() {
   const BundleIndex origin = *next_bundle_;
   const ChannelEntry* channel = context_.directory.find_channel(channel_);
   if (request_.pin_incarnation || channel == nullptr || is_salvage_answer_current()) return false;
-  const ChannelId incarnation = request_.accepts_salvage ? channel_ : channel->salvage_incarnation;
+  const ChannelId incarnation = choose_salvage_incarnation(*channel);
   // The packager's probe must find an incarnation that has a log.
   if (incarnation == ChannelId::none || (incarnation != channel_ && writer_.is_internal())) return false;
   const BundleIndex output_bundle =
@@ -438,7 +445,7 @@ bool ViewerSession::await_salvage() {
   salvage_->answer_time = context_.runtime.now();
   // The uncommitted end of a former leader's log can differ from the log that the viewer has read.
   if (timestamp > salvage_->previous_timestamp && start > salvage_->origin) {
-    salvage_->incarnation == channel_
+    std::exchange(stream_incarnation_, salvage_->incarnation) == salvage_->incarnation
         ? writer_.send_message(BundlesSkipped{salvage_->origin, start})
         : writer_.start_stream(*feed_, {salvage_->incarnation, start}, request_.language);
     next_bundle_ = start;
@@ -474,8 +481,8 @@ bool ViewerSession::accept_request() {
   // A viewer that resumes in a salvage may know it by its ChannelEntry::salvage_incarnation.
   const bool keeps_cursor =
       request_.cursor && request_.cursor->incarnation != ChannelId::none && !has_changed_incarnation_;
-  writer_.start_stream(*feed_, {keeps_cursor ? request_.cursor->incarnation : channel_, *next_bundle_},
-                       request_.language);
+  stream_incarnation_ = keeps_cursor ? request_.cursor->incarnation : channel_;
+  writer_.start_stream(*feed_, {stream_incarnation_, *next_bundle_}, request_.language);
   return true;
 }
 

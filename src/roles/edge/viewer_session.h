@@ -65,6 +65,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   /// Requests the units after the viewer's last bundle, which the incarnation cannot output any more.
   /// The last request was for the same bundle, and its answer is probably still current.
   bool is_salvage_answer_current() const;
+  /// Returns none if the viewer needs a further reserved id, and none is left.
+  ChannelId choose_salvage_incarnation(const ChannelEntry& channel) const;
   bool move_to_salvage();
   /// Closes the session if it returns null, so that the viewer resumes instead of missing the salvage.
   Feed* find_salvage_feed(const ChannelEntry& channel, BundleIndex index);
@@ -116,6 +118,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   ChannelId channel_ = ChannelId::none;
   /// The incarnation that the request has selected. A new viewer may start before it.
   ChannelId resolved_channel_ = ChannelId::none;
+  /// Of the latest WatchAccepted: `channel_`, or an id of its live salvage.
+  ChannelId stream_incarnation_ = ChannelId::none;
   /// When the state or the feed last changed, in observed time.
   Instant transition_time_;
   /// The latest one in the current incarnation.

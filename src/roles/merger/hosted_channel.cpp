@@ -40,7 +40,7 @@ bool HostedChannel::needs_repair() const {
 }
 
 void HostedChannel::update_entry(const ChannelEntry& entry) {
-  replica_.set_placement({entry.placement_version, entry.replicas, entry.retiring});
+  replica_.set_placement({entry.placement_version, entry.replicas, entry.retiring, entry.last_copy});
   if (entry.config) driver_.update_config(*entry.config);
   if (!entry.shed_reason.empty()) driver_.allow_store_reserve();
   // After a rollback, the log of an ended channel may lack its EndRecord.

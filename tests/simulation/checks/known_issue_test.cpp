@@ -14,15 +14,28 @@ using testing::IsEmpty;
 
 using KnownLossTest = UnitLossTest;
 
-TEST_F(KnownLossTest, PlainViewerThatResumesInsideItsLiveSalvageGetsTheLastFrames) {
-  // The log then ends with frames whose audio it lacks, so their pairing is not final.
-  plan.workloads.front().source.send_lag.audio = 60ms;
-  plan.workloads.front().accepts_salvage = false;
-  ASSERT_NO_FATAL_FAILURE(resume_in_salvage_of_shorter_log());
-  const auto frame_count = std::ranges::count(skipped_units, Source::video, &UnitSet::value_type::first);
+TEST_F(KnownLossTest, ViewerThatResumesBeyondTheFramesOfAShorterLogGetsTheLastAudio) {
+  plan.workloads.front().source.send_lag.video = 300ms;
+  ASSERT_NO_FATAL_FAILURE(resume_in_salvage_of_shorter_log(6));
+  const bool has_only_audio =
+      std::ranges::count(skipped_units, Source::video, &UnitSet::value_type::first) == 0;
+  // At most the packets of the lag.
+  if (!skipped_units.empty() && has_only_audio && skipped_units.size() <= 16)
+    GTEST_SKIP() << "known issue: the viewer has skipped packet_count=" << skipped_units.size() << " packets";
+  EXPECT_THAT(skipped_units, IsEmpty());
+}
+
+TEST_F(KnownLossTest, SalvageThatOneReturningMergerExtendsHasItsLastFrames) {
+  plan.workloads.front().source.send_lag.audio = 100ms;
+  ASSERT_NO_FATAL_FAILURE(extend_salvage_of_outdated_copy([this] {
+    // A restarted merger does not vote while the other one is away.
+    SimulatedCluster::kill_node(*replicas[0]);
+    replicas[0]->host.resume();
+    get_cluster().start_node(*replicas[0]);
+  }));
   // At most the frames of the lag and one more, with their audio.
-  if (!skipped_units.empty() && frame_count <= 3 && skipped_units.size() <= 8)
-    GTEST_SKIP() << "known issue: the viewer has skipped frame_count=" << frame_count << " frames";
+  if (!skipped_units.empty() && skipped_units.size() <= 10)
+    GTEST_SKIP() << "known issue: the viewer has skipped unit_count=" << skipped_units.size() << " units";
   EXPECT_THAT(skipped_units, IsEmpty());
 }
 

@@ -210,8 +210,7 @@ TEST_P(LiveLastCopyTest, EmptySpareDoesNotReplaceASlowLastCopy) {
   const auto is_replaced = [&] { return !is_serving() && find_entry()->last_copy != NodeId::none; };
   ASSERT_TRUE(run->get_simulation().run_until(is_serving, 3s));
   remaining.host.pause();
-  if (run->get_simulation().run_until(is_replaced, 1200ms))
-    GTEST_SKIP() << "known issue: an empty spare has become the last copy";
+  EXPECT_FALSE(run->get_simulation().run_until(is_replaced, 1200ms));
   EXPECT_GT(find_entry()->placement_version, 1);
 }
 

@@ -240,7 +240,7 @@ TEST_F(QuorumLossTest, OneOfTwoVotersOutlivesTheOtherAndTheLearner) {
   erase_disks({list_replicas().front(), list_replicas().back()});
   run_for(3s);
   finish_run();
-  EXPECT_EQ(count_bundles({ChannelId{3}, first_salvage_bundle}), 0);
+  EXPECT_EQ(count_bundles({ChannelId{4}, first_salvage_bundle}), 0);
 }
 
 TEST_F(QuorumLossTest, SuccessorDoesNotWaitForLanesThatAreSlowToStart) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "adapters/stage/synthetic_work.h"
+#include "roles/coordinator/pipelines/builtin_pipelines.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {
@@ -19,8 +21,11 @@ class UnitLossTest : public ScriptedRunTest {
     UnitSet units;
     bool is_finished = false;
     std::optional<Error> error;
-    /// The viewer is destroyed at the first bundle of a live salvage, and its cursor is stored.
+    std::vector<Cursor> accepted_cursors;
+    /// The viewer is destroyed after `salvage_bundle_count` bundles of a live salvage, and its cursor is
+    /// stored.
     bool stops_in_salvage = false;
+    int salvage_bundle_count = 1;
     std::optional<Cursor> stop_cursor;
   };
 
@@ -44,7 +49,9 @@ class UnitLossTest : public ScriptedRunTest {
           EXPECT_TRUE(recording.units.emplace(output.unit.source, output.unit.sequence).second);
         }
       }
-      if (!recording.stops_in_salvage || bundle.index < first_live_salvage_bundle) return;
+      if (!recording.stops_in_salvage || bundle.index < first_live_salvage_bundle ||
+          --recording.salvage_bundle_count > 0)
+        return;
       recording.stop_cursor = recording.viewer->get_cursor();
       recording.viewer.reset();
     };
@@ -55,10 +62,16 @@ class UnitLossTest : public ScriptedRunTest {
                       .cursor = cursor,
                       .pin_incarnation = is_pinned,
                       .accepts_salvage = plan.workloads.front().accepts_salvage},
-        Viewer::Handlers{.on_bundle = record_bundle, .on_finished = [&recording](std::optional<Error> error) {
-                           recording.is_finished = true;
-                           recording.error = std::move(error);
-                         }});
+        Viewer::Handlers{.on_accepted =
+                             [&recording](const WatchAccepted& accepted, const std::string&) {
+                               recording.accepted_cursors.push_back(accepted.cursor);
+                             },
+                         .on_bundle = record_bundle,
+                         .on_finished =
+                             [&recording](std::optional<Error> error) {
+                               recording.is_finished = true;
+                               recording.error = std::move(error);
+                             }});
     return recording;
   }
 
@@ -119,12 +132,14 @@ class UnitLossTest : public ScriptedRunTest {
     EXPECT_EQ(output.error.value_or(Error{}).code, ErrorCode::cursor_expired);
   }
 
-  /// Sets `skipped_units` for a viewer that leaves the leader's live salvage after one bundle, and resumes
-  /// when the followers have elected a leader whose log lacks the uncommitted end of that salvage.
-  void resume_in_salvage_of_shorter_log() {
+  /// Sets `skipped_units` for a viewer that leaves the leader's live salvage after `bundle_count` bundles,
+  /// and resumes when the followers have elected a leader whose log lacks the uncommitted end of that
+  /// salvage.
+  void resume_in_salvage_of_shorter_log(int bundle_count = 1) {
     ASSERT_NO_FATAL_FAILURE(start_channel());
     Recording& first = add_viewer({first_incarnation, 0}, false);
     first.stops_in_salvage = true;
+    first.salvage_bundle_count = bundle_count;
     run_for(1s);
     ASSERT_NO_FATAL_FAILURE(record_acknowledged_units());
     for (const size_t index : {1, 2}) SimulatedCluster::kill_node(*replicas[index]);
@@ -140,6 +155,28 @@ class UnitLossTest : public ScriptedRunTest {
     ASSERT_EQ(second.viewer->get_cursor().value().incarnation, get_workload().get_current_incarnation());
     EXPECT_EQ(subtract_units(second.units, first.units), second.units);
     skipped_units = subtract_units(subtract_units(acknowledged_units, first.units), second.units);
+  }
+
+  /// Sets `skipped_units` for a viewer that is in the live salvage of an outdated copy when
+  /// `restore_replicas` runs. Until then, `replicas[0]` and `replicas[1]` are paused.
+  void extend_salvage_of_outdated_copy(const std::function<void()>& restore_replicas) {
+    plan.workloads.front().request.playout_delay = 3s;
+    const StageConfig slow = make_synthetic_stage_config({.delay = 900ms});
+    plan.cluster.policy.pipelines = {make_synthetic_pipeline({slow, slow, slow, slow})};
+    ASSERT_NO_FATAL_FAILURE(start_channel());
+    const Recording& recording = add_viewer({first_incarnation, 0}, false);
+    run_for(3s);
+    ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
+    for (const size_t index : {0, 1}) replicas[index]->host.pause();
+    // The ingest would otherwise give those units to the remaining replica.
+    restart_nodes(Role::ingest);
+    ASSERT_TRUE(run->get_simulation().run_until(
+        [&] { return recording.viewer->get_cursor().value().next_bundle > first_live_salvage_bundle; }, 5s));
+    get_network().heal_partitions();
+    restore_replicas();
+    run_for(8s);
+    ASSERT_EQ(recording.viewer->get_cursor().value().incarnation, get_workload().get_current_incarnation());
+    skipped_units = subtract_units(acknowledged_units, recording.units);
   }
 
   std::vector<SimulatedNode*> replicas;

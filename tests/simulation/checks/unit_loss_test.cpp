@@ -1,6 +1,4 @@
-#include "adapters/stage/synthetic_work.h"
 #include "app/admin/cluster_client.h"
-#include "roles/coordinator/pipelines/builtin_pipelines.h"
 #include "simulation/checks/unit_loss_fixture.h"
 
 namespace tracksplit {
@@ -21,6 +19,24 @@ INSTANTIATE_TEST_SUITE_P(AudioLag, SalvageResumeTest, testing::Values(0, 60, 300
 TEST_P(SalvageResumeTest, ViewerGetsTheLastUnitsOfAShorterLog) {
   ASSERT_NO_FATAL_FAILURE(resume_in_salvage_of_shorter_log());
   EXPECT_THAT(skipped_units, IsEmpty());
+}
+
+TEST_P(SalvageResumeTest, PlainViewerGetsTheLastUnitsOfAShorterLog) {
+  plan.workloads.front().accepts_salvage = false;
+  ASSERT_NO_FATAL_FAILURE(resume_in_salvage_of_shorter_log());
+  EXPECT_THAT(skipped_units, IsEmpty());
+}
+
+TEST_F(UnitLossTest, PlainViewerResumesInsideItsSecondSalvage) {
+  plan.workloads.front().source.send_lag.audio = 300ms;
+  plan.workloads.front().accepts_salvage = false;
+  ASSERT_NO_FATAL_FAILURE(resume_in_salvage_of_shorter_log());
+  const Recording& whole = recordings.back();
+  ASSERT_EQ(whole.accepted_cursors.size(), 3);
+  const Recording& resumed = add_viewer(whole.accepted_cursors[1], false);
+  run_for(1s);
+  EXPECT_THAT(resumed.accepted_cursors,
+              testing::ElementsAreArray(std::span(whole.accepted_cursors).subspan(1)));
 }
 
 TEST_F(UnitLossTest, ViewerResumesInsideTheLiveSalvageOfAnEndedShowAfterItsQuorumHasReturned) {
@@ -60,6 +76,23 @@ TEST_F(UnitLossTest, LiveViewerGetsTheUnitsOfAPartitionedMajority) {
   EXPECT_THAT(subtract_units(acknowledged_units, recording.units), IsEmpty());
 }
 
+/// The parameter tells whether the followers are paused instead of killed.
+class SpareCopyTest : public UnitLossTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsPaused, SpareCopyTest, testing::Bool());
+
+TEST_P(SpareCopyTest, SpareHasALogSoonAfterItsQuorumIsLost) {
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
+  for (const size_t index : {1, 2})
+    GetParam() ? replicas[index]->host.pause() : SimulatedCluster::kill_node(*replicas[index]);
+  run_for(GetParam() ? 1500ms : 1400ms);
+  erase_disks({replicas[0], replicas[1]});
+  UnitSet missing_units = acknowledged_units;
+  for (const SimulatedNode* merger : get_cluster().list_nodes(Role::merger))
+    missing_units = subtract_units(missing_units, list_stored_units(*merger));
+  EXPECT_THAT(missing_units, IsEmpty());
+}
+
 TEST_F(UnitLossTest, IncompleteLastCopyEndsWithAnErrorIfTheIngestFailsToo) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
   ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
@@ -86,29 +119,37 @@ TEST_F(UnitLossTest, LogOfTwoRolledBackDisksEndsWithAnError) {
   expect_error_after_surviving_units();
 }
 
+/// The parameter tells whether the other two replicas are erased instead of killed.
+class CutOffLastCopyTest : public UnitLossTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsErased, CutOffLastCopyTest, testing::Bool());
+
+TEST_P(CutOffLastCopyTest, SpareServesIfNoEdgeReachesTheLastReplica) {
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  ASSERT_NO_FATAL_FAILURE(record_acknowledged_units());
+  for (const size_t index : {1, 2}) SimulatedCluster::kill_node(*replicas[index]);
+  if (GetParam()) erase_disks({replicas[1], replicas[2]});
+  run_for(4s);
+  for (const SimulatedNode* edge : get_cluster().list_nodes(Role::edge))
+    get_network().partition(replicas[0]->host, edge->host);
+  restart_nodes(Role::edge);
+  run_for(1s);
+  const Recording& output = add_viewer({first_incarnation, 0}, true);
+  const Recording& salvage = add_viewer({first_incarnation, first_salvage_bundle}, true);
+  run_for(6s);
+  EXPECT_TRUE(salvage.is_finished && !salvage.error);
+  EXPECT_THAT(subtract_units(subtract_units(acknowledged_units, output.units), salvage.units), IsEmpty());
+}
+
 /// The parameter is `accepts_salvage`.
 class SalvageExtensionTest : public UnitLossTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(AcceptsSalvage, SalvageExtensionTest, testing::Bool());
 
 TEST_P(SalvageExtensionTest, ViewerInTheSalvageOfAnOutdatedCopyGetsTheUnitsOfAReturningMajority) {
   plan.workloads.front().accepts_salvage = GetParam();
-  plan.workloads.front().request.playout_delay = 3s;
-  const StageConfig slow = make_synthetic_stage_config({.delay = 900ms});
-  plan.cluster.policy.pipelines = {make_synthetic_pipeline({slow, slow, slow, slow})};
-  ASSERT_NO_FATAL_FAILURE(start_channel());
-  const Recording& recording = add_viewer({first_incarnation, 0}, false);
-  run_for(3s);
-  ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
-  for (const size_t index : {0, 1}) replicas[index]->host.pause();
-  // The ingest would otherwise give those units to the remaining replica.
-  restart_nodes(Role::ingest);
-  ASSERT_TRUE(run->get_simulation().run_until(
-      [&] { return recording.viewer->get_cursor().value().next_bundle > first_live_salvage_bundle; }, 5s));
-  get_network().heal_partitions();
-  for (const size_t index : {0, 1}) replicas[index]->host.resume();
-  run_for(8s);
-  ASSERT_EQ(recording.viewer->get_cursor().value().incarnation, get_workload().get_current_incarnation());
-  EXPECT_THAT(subtract_units(acknowledged_units, recording.units), IsEmpty());
+  ASSERT_NO_FATAL_FAILURE(extend_salvage_of_outdated_copy([this] {
+    for (const size_t index : {0, 1}) replicas[index]->host.resume();
+  }));
+  EXPECT_THAT(skipped_units, IsEmpty());
   finish_run();
 }
 

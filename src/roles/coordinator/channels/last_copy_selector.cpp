@@ -4,6 +4,7 @@
 
 #include "adapters/directory/control_link.h"
 #include "adapters/directory/orphans.h"
+#include "base/core/timing.h"
 
 namespace tracksplit {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 constexpr uint16_t min_provisional_copy_version = 4;
 /// A replica that has stopped reporting may have a leader again.
 constexpr Duration report_lifetime = 3 * orphan_report_interval;
+/// A merger is also cut off from a node that has failed, until the directory lists that node as down.
+constexpr Duration cut_off_timeout = control_timing.silence_timeout + report_lifetime;
 
 bool has_pending_output(const ChannelEntry& channel) {
   return channel.state == ChannelState::live || channel.state == ChannelState::stopping;
@@ -19,7 +22,10 @@ bool has_pending_output(const ChannelEntry& channel) {
 }  // namespace
 
 void LastCopySelector::handle_report(NodeId merger, const ChannelReport& report) {
-  copies_[{report.channel, merger}] = {*report.orphan, report.settled_placement_version, state_.now()};
+  Copy& copy = copies_[{report.channel, merger}];
+  const Instant cut_off_time =
+      state_.get_status(merger).load.is_cut_off ? std::min(copy.cut_off_time, state_.now()) : Instant::max();
+  copy = {*report.orphan, report.settled_placement_version, state_.now(), cut_off_time};
   check_channel(*state_.get_view().find_channel(report.channel));
 }
 
@@ -33,6 +39,11 @@ const OrphanReport* LastCopySelector::find_report(const ChannelEntry& channel, N
   return is_valid ? &found->second.report : nullptr;
 }
 
+bool LastCopySelector::is_cut_off(const ChannelEntry& channel, NodeId merger) const {
+  const auto found = copies_.find({channel.id, merger});
+  return found != copies_.end() && found->second.cut_off_time <= state_.now() - cut_off_timeout;
+}
+
 LastCopySelector::Survey LastCopySelector::survey_holders(const ChannelEntry& channel,
                                                           const std::vector<NodeId>& holders) const {
   Survey survey;
@@ -40,7 +51,8 @@ LastCopySelector::Survey LastCopySelector::survey_holders(const ChannelEntry& ch
   // A spare does not know when the units arrived, so it would hold them for longer than the playout delay.
   // The last copy therefore precedes `has_quorum`, which the holders withdraw one by one.
   const auto get_rank = [&](NodeId merger, const OrphanReport& report) {
-    return std::tuple(report.last_term, report.last_index, merger == channel.last_copy, report.has_quorum,
+    return std::tuple(report.last_term, report.last_index, !is_cut_off(channel, merger),
+                      merger == channel.last_copy, report.has_quorum,
                       state_.now() - state_.get_status(merger).disconnect_time);
   };
   for (const NodeId merger : holders) {
@@ -56,6 +68,7 @@ LastCopySelector::Survey LastCopySelector::survey_holders(const ChannelEntry& ch
     const NodeStatus& status = state_.get_status(merger);
     const bool is_silent = status.report_time < state_.now() - report_lifetime;
     survey.has_leader |= status.is_connected && !(is_silent && channel.is_interrupted);
+    survey.has_connected_nonreporter |= status.is_connected;
     survey.has_pending_report |= status.is_connected && state_.now() - status.connect_time < report_lifetime;
   }
   return survey;
@@ -76,8 +89,9 @@ NodeId LastCopySelector::choose_last_copy(const ChannelEntry& channel, const std
     // A less current copy must not end the output while a more current one may return.
     const bool is_complete = best != nullptr && channel.final_index != LogIndex{} &&
                              !is_partial_copy(channel, best->last_term, best->last_index);
-    const bool is_served =
-        contains_node(holders, channel.last_copy) && state_.get_status(channel.last_copy).is_connected;
+    const bool is_served = contains_node(holders, channel.last_copy) &&
+                           state_.get_status(channel.last_copy).is_connected &&
+                           !is_cut_off(channel, channel.last_copy);
     return is_complete && !is_served ? survey.best_holder : channel.last_copy;
   }
   // A new placement invalidates the reports, which must not interrupt the readers of the last copy.
@@ -86,6 +100,9 @@ NodeId LastCopySelector::choose_last_copy(const ChannelEntry& channel, const std
     return channel.last_copy;
   if (survey.has_leader || best == nullptr) return NodeId::none;
   if (survey.has_pending_report) return channel.last_copy;
+  // Viewers would leave the incarnation at an empty spare, although a holder that is only slow has their
+  // units.
+  if (best->last_index == LogIndex{} && survey.has_connected_nonreporter) return channel.last_copy;
   if (!is_last_copy_provisional(channel) || holders.size() == 1) return survey.best_holder;
   const bool has_lost_merger = has_lost_holder(channel, state_.get_view().get_nodes());
   if (has_lost_merger && channel.state == ChannelState::ended) return survey.best_holder;

@@ -21,6 +21,8 @@ class LastCopySelector {
     OrphanReport report;
     uint32_t placement_version = 0;
     Instant report_time;
+    /// Since when the merger has been cut off at each of its reports.
+    Instant cut_off_time = Instant::max();
   };
 
   /// What the remaining holders of a channel report.
@@ -33,10 +35,13 @@ class LastCopySelector {
     bool has_leader = false;
     /// A holder has just connected, and has not had the time to report.
     bool has_pending_report = false;
+    /// A holder without a report is connected, although it may be silent.
+    bool has_connected_nonreporter = false;
   };
 
   /// Returns null unless the report is from the current connection of `merger` and the current placement.
   const OrphanReport* find_report(const ChannelEntry& channel, NodeId merger) const;
+  bool is_cut_off(const ChannelEntry& channel, NodeId merger) const;
   Survey survey_holders(const ChannelEntry& channel, const std::vector<NodeId>& holders) const;
   NodeId choose_last_copy(const ChannelEntry& channel, const std::vector<NodeId>& holders,
                           const Survey& survey) const;

@@ -85,6 +85,7 @@ void ReplicaMover::plan_moves(bool is_link_state_known) {
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
     if (channel.has_lost_majority && channel.config && !channel.is_log_lost) duplicate_last_copy(channel);
     if (!is_movable(channel)) continue;
+    add_first_spare(channel);
     adopt_leader(channel);
     evacuate_leader(channel, move_counts);
     channel.replicas.size() < replication_factor ? add_replica(channel) : evacuate_replica(channel);
@@ -202,6 +203,21 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
       state_.now() - status.placement_time < settle_timeout)
     return;
 
+  const NodeId target = choose_replacement(state_, channel, leaving, incoming_counts_);
+  if (target != NodeId::none) move_replica(channel, leaving, target);
+}
+
+void ReplicaMover::add_first_spare(const ChannelEntry& channel) {
+  if (!channel.is_interrupted || channel.replicas.size() < replication_factor || !channel.retiring.empty() ||
+      !is_link_state_known_ || !contains_node(channel.replicas, channel.last_copy) ||
+      !is_running(channel.last_copy))
+    return;
+  NodeId leaving = NodeId::none;
+  for (const NodeId merger : channel.replicas) {
+    if (merger == channel.last_copy) continue;
+    if (is_running(merger) && !state_.get_status(merger).is_suspected) return;
+    leaving = merger;
+  }
   const NodeId target = choose_replacement(state_, channel, leaving, incoming_counts_);
   if (target != NodeId::none) move_replica(channel, leaving, target);
 }

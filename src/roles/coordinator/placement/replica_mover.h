@@ -32,6 +32,8 @@ class ReplicaMover {
   /// For a channel that continued while only two mergers were left.
   void add_replica(const ChannelEntry& channel);
   void evacuate_replica(const ChannelEntry& channel);
+  /// Skips the repair delay for an interrupted log whose last copy is its only responsive holder.
+  void add_first_spare(const ChannelEntry& channel);
   /// Keeps a log that has lost its majority on two disks. The new holder fetches it, and never votes.
   void duplicate_last_copy(const ChannelEntry& channel);
   /// Moves the leadership off an avoided merger, and leaves at most one replica on such mergers.
