@@ -25,7 +25,8 @@ std::optional<Error> PublisherAccess::authorize_request(PublishRequest& request,
                                                         const std::optional<TokenVerdict>& verdict) {
   verdict_ = verdict.value_or(TokenVerdict{.grant = {.is_unrestricted = true}});
   if (auto refusal = check_blocks(request.channel.name)) return refusal;
-  if (!verdict_.grant.is_unrestricted && lacks_settings(request.channel.name))
+  was_view_incomplete_ = is_view_incomplete(request.channel.name);
+  if (!verdict_.grant.is_unrestricted && was_view_incomplete_ && !directory_.is_coordinator_reachable())
     return Error{.code = ErrorCode::unavailable,
                  .message = "this ingest has not received the channel's settings yet"};
   request.channel.policy_settings = find_policy_settings(request);
@@ -48,6 +49,9 @@ std::optional<Error> PublisherAccess::check_blocks(const std::string& channel_na
 
 std::optional<Error> PublisherAccess::check_settings(const ChannelRequest& request,
                                                      ChannelConfig live_config) const {
+  if (was_view_incomplete_ && get_operator_settings(live_config) != OperatorSettings{})
+    return Error{.code = ErrorCode::unavailable,
+                 .message = "this ingest has only now received the channel's settings"};
   // The created broadcast can end between the authorization of a request and its admission.
   if (needs_created_pipeline_ && get_operator_settings(live_config).settings.pipeline.empty())
     return Error{.code = ErrorCode::unavailable, .message = "the broadcast of `channel create` has ended"};
@@ -62,8 +66,7 @@ std::optional<Error> PublisherAccess::check_settings(const ChannelRequest& reque
                   : std::nullopt;
 }
 
-bool PublisherAccess::lacks_settings(const std::string& channel_name) const {
-  if (directory_.is_coordinator_reachable()) return false;
+bool PublisherAccess::is_view_incomplete(const std::string& channel_name) const {
   const ChannelEntry* entry = directory_.find_channel_by_name(channel_name);
   return directory_.get_nodes().empty() || (entry != nullptr && !entry->config);
 }

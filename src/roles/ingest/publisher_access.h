@@ -36,7 +36,7 @@ class PublisherAccess {
 
  private:
   /// The ingest has just started, and cannot know yet what an operator has set for the channel.
-  bool lacks_settings(const std::string& channel_name) const;
+  bool is_view_incomplete(const std::string& channel_name) const;
   /// Returns the configuration of the broadcast that `request` continues, or null.
   const ChannelConfig* find_broadcast_config(const PublishRequest& request) const;
   std::vector<std::string> find_default_languages(const std::string& pipeline,
@@ -52,6 +52,8 @@ class PublisherAccess {
   /// Only `channel create` allows the token the pipeline of its request.
   bool needs_created_pipeline_ = false;
   bool is_delay_enforced_ = false;
+  /// The request was authorized before the directory had the operator's settings.
+  bool was_view_incomplete_ = false;
   PerSource<uint32_t> max_kbps_{UINT32_MAX, UINT32_MAX};
   Duration min_unit_interval_{};
 };

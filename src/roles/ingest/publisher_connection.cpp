@@ -194,7 +194,8 @@ void PublisherConnection::attach_channel(ChannelId channel) {
 }
 
 void PublisherConnection::report_conflict() {
-  context_.refusals.add_refusal(request_.channel.name, RefusalCause::conflicting_settings);
+  if (conflict_->code != ErrorCode::unavailable)
+    context_.refusals.add_refusal(request_.channel.name, RefusalCause::conflicting_settings);
   close_with_error(*conflict_);
 }
 

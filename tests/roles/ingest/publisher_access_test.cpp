@@ -206,6 +206,19 @@ TEST_F(PublisherAccessTest, IngestWithoutTheChannelsSettingsAsksForARetry) {
   EXPECT_EQ(authorize_request(), "");
 }
 
+TEST_F(PublisherAccessTest, UnrestrictedRequestIsRepeatedIfTheSettingsArriveAfterIt) {
+  ChannelConfig channel = expand_channel();
+  channel.request.playout_delay = channel.operator_settings.playout_delay = 1s;
+  state.nodes.clear();
+  ASSERT_EQ(authorize_request(std::nullopt), "");
+  state.nodes[NodeId{1}] = {.id = NodeId{1}};
+  state.channels[ChannelId{1}] = {
+      .id = ChannelId{1}, .name = "news", .state = ChannelState::live, .config = channel};
+  EXPECT_EQ(access.check_settings(request.channel, channel).value_or(Error{}).code, ErrorCode::unavailable);
+  ASSERT_EQ(authorize_request(std::nullopt), "");
+  EXPECT_EQ(check_settings(channel), "");
+}
+
 TEST_F(PublisherAccessTest, LoweredBitRateLimitAppliesOnlyToLaterBroadcasts) {
   ASSERT_EQ(authorize_request(), "");
   request.channel.rates.video.kbps = config.ingest.publish_policy.max_kbps.video + 1;

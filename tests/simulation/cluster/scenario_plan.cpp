@@ -18,6 +18,7 @@ void add_workloads(RunPlan& plan, const bench::ChannelGroup& group, uint32_t sca
          .start_delay = group.start + group.ramp * index / count,
          .priority = group.priority,
          .may_be_refused = group.may_be_refused,
+         .retries_refusal = false,
          .has_live_viewer = true});
   }
 }

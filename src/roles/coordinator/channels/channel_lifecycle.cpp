@@ -112,6 +112,7 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
   Start start{
       .lost_incarnation = lost_incarnation,
       .is_continuation = lost_incarnation != ChannelId::none || (latest != nullptr && latest->is_interrupted),
+      .lacks_latest_config = latest != nullptr && !latest->config && ingest != NodeId::none,
       .ingest = ingest,
       .request_time = state_.now()};
   try {
@@ -353,6 +354,9 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
   if (state_.get_view().get_channels().size() >= max_channel_count) {
     return make_capacity_refusal("directory", fmt::format("max_channel_count={}", max_channel_count));
   }
+  const ChannelEntry* latest = state_.get_view().find_channel_by_name(start.config.request.name);
+  if (start.lacks_latest_config && latest != nullptr && latest->config)
+    return make_unavailable_error("the channel's settings have only now been restored");
   if (!start.is_continuation) {
     if (auto refusal = check_ingest_capacity(state_, start.ingest)) return refusal;
   }
@@ -374,7 +378,7 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
   auto placement = choose_replicas(state_, compute_replica_demand(start.config), start.ingest,
                                    follows_interruption ? predecessor : nullptr);
   if (const Error* refusal = std::get_if<Error>(&placement)) return *refusal;
-  const ChannelEntry* latest = state_.get_view().find_channel_by_name(start.config.request.name);
+  start.lacks_latest_config = false;
   if (predecessor != nullptr) state_.reserve_salvage_incarnation(predecessor->id);
   const ChannelId id = state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
   ChannelEntry channel = *state_.get_view().find_channel(id);

@@ -45,6 +45,8 @@ class ChannelLifecycle {
     ChannelId lost_incarnation = ChannelId::none;
     /// The broadcast comes from an earlier incarnation, even if that is no longer live.
     bool is_continuation = false;
+    /// The name's latest entry had no configuration yet, as after a restore, so `config` inherits nothing.
+    bool lacks_latest_config = false;
     NodeId ingest = NodeId::none;
     Instant request_time;
     int attempt_count = 0;

@@ -127,6 +127,21 @@ TEST_F(IdleSettingsRestoreTest, MergerThatNeverHeldTheLogHasThemOnItsDiskAndRetu
   EXPECT_EQ(new_merger.directory->find_channel(ChannelId{1}), nullptr);
 }
 
+TEST_F(IdleSettingsRestoreTest, StartThatWaitsForTheMergersAfterARestoreFromAnEdgeDoesNotDropThem) {
+  add_node({.role = Role::edge});
+  simulation_.run_for(3s);
+  kill_node(*ingest_);
+  for (TestNode* merger : mergers_) kill_node(*merger);
+  replace_store({});
+  start_node(*ingest_);
+  ASSERT_TRUE(simulation_.run_until([&] { return get_view().find_channel_by_name("idle") != nullptr; }, 20s));
+  ASSERT_FALSE(get_view().find_channel_by_name("idle")->config);
+  ingest_->directory->open_channel(make_request("idle"), {}, [](const OpenResult&) {});
+  simulation_.run_for(200ms);
+  for (TestNode* merger : mergers_) start_node(*merger);
+  expect_restored_settings();
+}
+
 TEST_F(IdleSettingsRestoreTest, BackupHasThem) {
   const MemoryStoreState backup = store_state_;
   start_channel("other");
