@@ -172,7 +172,8 @@ Feed& FeedPool::add_feed(const ChannelEntry& channel, std::optional<BundleRange>
             .channel_name = channel.name,
             .next_relay_check_time = now + links_.get_timing().get_operation_timeout(),
             .last_use_time = now,
-            .replacement_time = now});
+            .replacement_time = now,
+            .reachable_time = now});
   const NodeEntry* parent = range ? nullptr : topology_.find_parent(channel.name);
   Link* parent_link = parent != nullptr ? &dial_relay(*parent) : nullptr;
   if (parent_link != nullptr && parent_link->is_up() && !parent_link->is_suspected()) {
@@ -388,7 +389,7 @@ FeedStatus FeedPool::compute_status(Route& route) {
   const ChannelEntry* next = find_next_incarnation(directory_, route.channel_name, feed.get_channel());
   FeedStatus status{.successor = next != nullptr ? next->id : ChannelId::none};
   if (next == nullptr || next->state == ChannelState::starting) {
-    route.replacement_time = runtime_.get_observed_time();
+    route.replacement_time = route.reachable_time = runtime_.get_observed_time();
     // No successor follows a stream that has ended. The delay leaves its last units to a new leader.
     const Link* link = links_.find(route.link);
     status.has_only_salvage =
@@ -396,6 +397,8 @@ FeedStatus FeedPool::compute_status(Route& route) {
         link != nullptr && link->get_peer() == channel->last_copy && route.catch_up_time &&
         feed.is_incomplete() && feed.get_idle_time() >= 4 * links_.get_timing().silence_timeout;
   } else {
+    if (route.is_tracking_leader && leaders_.describe_outage(feed.get_channel(), {}).reachable_count > 0)
+      route.reachable_time = runtime_.get_observed_time();
     const Link* link = links_.find(route.link);
     status.has_only_salvage =
         feed.is_incomplete() && link != nullptr && link->is_responsive() && is_exhausted(route);
@@ -443,12 +446,15 @@ bool FeedPool::is_exhausted(const Route& route) const {
            runtime_.get_observed_time() - *route.catch_up_time >= timing.heartbeat_interval;
   }
   if (feed.get_idle_time() < timing.get_reply_timeout()) return false;
-  if (!may_need_last_copy(*channel, directory_.get_nodes())) return true;
+  // An interrupted log that regains its quorum ends, and still has bundles for this feed.
+  if (channel->state != ChannelState::ended && !may_need_last_copy(*channel, directory_.get_nodes()))
+    return true;
   // A reachable merger is about to serve as the leader or the last copy. One that the coordinator still hears
-  // gets time to reconnect.
+  // gets time to reconnect, or to withdraw the SilenceReport that a pause of this edge has caused.
   const ChannelOutage outage = leaders_.describe_outage(channel->id, feed.get_idle_time());
   return outage.reachable_count == 0 &&
-         (!outage.has_unconfirmed_failure || wait_time >= timing.silence_timeout);
+         (!outage.has_unconfirmed_failure ||
+          runtime_.get_observed_time() - route.reachable_time >= timing.silence_timeout);
 }
 
 void FeedPool::evaluate_outage(const Feed& feed, FeedStatus& status) const {

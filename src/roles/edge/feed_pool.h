@@ -74,6 +74,8 @@ class FeedPool {
     Instant last_use_time;
     /// When the feed last had no started successor.
     Instant replacement_time;
+    /// When the feed last had no started successor, or a reachable merger.
+    Instant reachable_time;
     /// Until then the feed may be behind, because this edge was paused or cut off from the channel.
     Instant stale_end_time;
     /// Until then viewers may return for the bundles that the feed has missed. In real time, so that it

@@ -79,5 +79,18 @@ TEST_F(PrecedingFeedTest, FramesThatAreNewerThanTheSuccessorKeepTheirDelay) {
   EXPECT_EQ(count_released_bundles(), 0);
 }
 
+TEST_F(PrecedingFeedTest, SuccessorThatEndsWithoutUnitsShortensNoDelay) {
+  Feed empty_successor{host, ChannelId{5}, std::nullopt, gaps};
+  empty_successor.handle_message(SubscribeAccepted{.languages = {"es"}, .playout_delay = 10s});
+  empty_successor.handle_message(EncodedVideoPart{.hold_time = 1s, .body = {encode_to_bytes(BundleVideo{})}});
+  empty_successor.handle_message(EncodedAudioPart{.body = {encode_to_bytes(BundleAudio{})}});
+  add_frame(feed, 100, 1000ms);
+  feed.precede_feed(empty_successor);
+  simulation.run_for(9s);
+  EXPECT_EQ(feed.get_cache()->get_released_end(0), 0);
+  simulation.run_for(2s);
+  EXPECT_EQ(feed.get_cache()->get_released_end(0), 1);
+}
+
 }  // namespace
 }  // namespace tracksplit

@@ -285,6 +285,39 @@ TEST_P(ViewerSessionTest, OldCursorWaitsForAMergerThatStillReadsTheReplacedIncar
   EXPECT_EQ(recording.arrival_times.size(), channel.released_ends[0] - 100 + recording.get_next_bundle());
 }
 
+TEST_P(ViewerSessionTest, ViewerWaitsForAnElectionOfAnEndedPredecessor) {
+  const Recording& recording = add_viewer();
+  simulation.run_for(1s);
+  channel.leader = NodeId::none;
+  simulation.run_for(1s);
+  channel.is_ended = true;
+  view.channels.at(first_channel).state = ChannelState::ended;
+  add_channel(ChannelId{20});
+  simulation.run_for(500ms);
+  elect_leader(channel, 1);
+  simulation.run_for(1s);
+  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 0}, Cursor{ChannelId{20}, 0}));
+  EXPECT_EQ(recording.arrival_times.size(), channel.released_ends[0] + recording.get_next_bundle());
+}
+
+TEST_P(ViewerSessionTest, PausedEdgeDoesNotTakeTheMergersOfAPredecessorForUnreachable) {
+  const Recording& recording = add_viewer();
+  simulation.run_for(1s);
+  channel.leader = NodeId::none;
+  view.channels.at(first_channel).is_interrupted = true;
+  add_channel(ChannelId{20});
+  simulation.run_for(1s);
+  // The mergers report the edge as silent, and withdraw that report one round trip after the pause.
+  edge.host->pause();
+  channel.is_ended = true;
+  elect_leader(channel, 1);
+  simulation.run_for(300ms);
+  edge.host->resume();
+  simulation.run_for(1s);
+  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 0}, Cursor{ChannelId{20}, 0}));
+  EXPECT_EQ(recording.arrival_times.size(), channel.released_ends[0] + recording.get_next_bundle());
+}
+
 TEST_P(ViewerSessionTest, ViewerGetsAnErrorInsteadOfTheRepeatsOfARolledBackLog) {
   const Recording& recording = add_viewer();
   simulation.run_for(1s);
