@@ -239,8 +239,12 @@ bool ViewerSession::read_feed() {
   if (const BundleCache* cache = feed_->get_cache()) {
     if (next_bundle_ && update_feed()) return true;
     if (state_ == State::closing) return false;
-    if (!next_bundle_ && move_to_predecessor()) return true;
-    if (!is_accepted_ && !accept_request()) {
+    const ChannelEntry* predecessor = find_playing_predecessor();
+    if (predecessor != nullptr && !is_awaiting_first_part()) {
+      start_incarnation(predecessor->id, std::nullopt);
+      return true;
+    }
+    if (!is_accepted_ && (predecessor != nullptr || !accept_request())) {
       const bool has_no_position = !next_bundle_ && status.may_successor_be_cut_off;
       return state_ == State::watching && (status.is_abandoned || has_no_position) && move_to_successor();
     }
@@ -352,23 +356,33 @@ bool ViewerSession::is_next_broadcast(const ChannelEntry& successor) const {
          !channel->previous_end.has_replaced_session(successor.session_id);
 }
 
-bool ViewerSession::move_to_predecessor() {
-  if (request_.cursor || request_.pin_incarnation || has_changed_incarnation_ ||
-      feed_->get_playout_delay() == 0us || feed_->has_released_bundle())
-    return false;
+const ChannelEntry* ViewerSession::find_playing_predecessor() const {
+  if (next_bundle_ || request_.cursor || request_.pin_incarnation || has_changed_incarnation_) return nullptr;
   const BundleCache& cache = *feed_->get_cache();
-  if (cache.get_video_end() > 0) {
-    // Readers are notified of a part before its release.
-    if (cache.get_entry(0).release_time <= context_.runtime.now()) return false;
-  } else if (feed_->is_incomplete() && (cache.is_awaiting_backlog() ||
-                                        feed_->get_idle_time() < context_.options.links.silence_timeout)) {
-    // Only the first part tells whether it is due. An incarnation without units sends none.
-    return false;
-  }
+  const size_t output_index = find_output_index();
+  if (output_index == feed_->get_languages().size() || cache.get_released_end(output_index) > 0)
+    return nullptr;
+  const Duration output_delay =
+      cache.get_output_delays().empty() ? 0us : cache.get_output_delays()[output_index];
+  if (feed_->get_playout_delay() + output_delay == 0us) return nullptr;
+  // Readers are notified of a part before its release.
+  if (cache.get_video_end() > 0 && (cache.get_first_index() > 0 ||
+                                    cache.get_entry(0).release_time + output_delay <= context_.runtime.now()))
+    return nullptr;
   const ChannelEntry* predecessor = find_previous_incarnation(context_.directory, channel_);
-  if (predecessor == nullptr || predecessor->is_stopped) return false;
-  start_incarnation(predecessor->id, std::nullopt);
-  return true;
+  return predecessor != nullptr && !predecessor->is_stopped ? predecessor : nullptr;
+}
+
+// Only the first part tells whether it is due. An incarnation without units sends none.
+bool ViewerSession::is_awaiting_first_part() const {
+  const BundleCache& cache = *feed_->get_cache();
+  return cache.get_video_end() == 0 && feed_->is_incomplete() &&
+         (cache.is_awaiting_backlog() || feed_->get_idle_time() < context_.options.links.silence_timeout);
+}
+
+size_t ViewerSession::find_output_index() const {
+  const std::vector<std::string>& languages = feed_->get_languages();
+  return request_.language.empty() ? 0 : std::ranges::find(languages, request_.language) - languages.begin();
 }
 
 bool ViewerSession::move_to_successor() {
@@ -461,7 +475,7 @@ bool ViewerSession::await_salvage() {
 bool ViewerSession::accept_request() {
   const std::vector<std::string>& languages = feed_->get_languages();
   if (request_.language.empty()) request_.language = languages.front();
-  output_index_ = std::ranges::find(languages, request_.language) - languages.begin();
+  output_index_ = find_output_index();
   if (output_index_ == languages.size()) {
     close({.code = ErrorCode::unknown_language,
            .message = fmt::format("the channel's languages are {}", fmt::join(languages, ", "))});

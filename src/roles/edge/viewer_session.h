@@ -72,8 +72,11 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   Feed* find_salvage_feed(const ChannelEntry& channel, BundleIndex index);
   /// Skips to the requested salvage once its first bundle has arrived, or returns to the output.
   bool await_salvage();
-  /// A new viewer starts with the predecessor while the playout delay holds this incarnation's first bundle.
-  bool move_to_predecessor();
+  /// A new viewer starts with the predecessor while a delay holds this incarnation's first bundle.
+  const ChannelEntry* find_playing_predecessor() const;
+  bool is_awaiting_first_part() const;
+  /// Returns the number of outputs if the language is unknown.
+  size_t find_output_index() const;
 
   const ChannelEntry* find_successor() const;
   /// The feed has ended for good, and `successor` has a publisher session of its own.

@@ -77,6 +77,20 @@ TEST_P(LiveSalvageTest, DelayedLanguageContinuesAcrossAnEdgeFailure) {
   expect_complete_output(2s);
 }
 
+TEST_P(LiveSalvageTest, NewViewerOfADelayedLanguageDoesNotWaitForTheSuccessor) {
+  set_translation({.delay = 20ms, .sentence_duration = 5s, .sentence_interval = 6s, .sentence_latency = 2s});
+  start_run();
+  run_for(19s);
+  kill_majority();
+  run_for(2s);
+  get_workload().add_live_viewer();
+  const auto& viewer = get_workload().get_viewers().back();
+  run_for(1s);
+  EXPECT_GT(viewer.bundle_count, 0);
+  run_for(20s);
+  expect_complete_output(2s);
+}
+
 TEST_P(LiveSalvageTest, EdgeAtItsReplayLimitStillSendsTheSalvage) {
   plan.cluster.edge.max_replay_count = 1;
   start_run();

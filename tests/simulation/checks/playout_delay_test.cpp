@@ -224,6 +224,23 @@ TEST_P(PlayoutDelayTest, NewViewerStartsInTheIncarnationThatIsDue) {
   EXPECT_EQ(viewer.end_bundles.size(), 2);
 }
 
+TEST_P(PlayoutDelayTest, ViewersThatJoinWhileTheSuccessorStartsDoNotWaitForTheDelay) {
+  constexpr size_t viewer_count = 80;
+  start_broadcast();
+  const size_t first_index = get_workload().get_viewers().size();
+  interrupt_quorum([&] {
+    for (size_t count = 0; count < viewer_count; ++count) {
+      get_workload().add_live_viewer();
+      run_for(15ms);
+    }
+  });
+  size_t index = 0;
+  for (const auto& viewer : get_workload().get_viewers()) {
+    if (index++ < first_index || viewer.is_pinned) continue;
+    EXPECT_GT(viewer.bundle_count, 0) << "index=" << index;
+  }
+}
+
 TEST_P(PlayoutDelayTest, FirstViewerOfAnEdgeDoesNotStartBeforeAnIncarnationThatIsDue) {
   start_broadcast();
   interrupt_quorum();
