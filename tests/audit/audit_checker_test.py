@@ -105,6 +105,14 @@ def lose_packet(record: Record, data_loss_interval: Interval) -> Record:
     return record
 
 
+def report_loss(record: Record, data_loss_interval: Interval, incarnation: int = INCARNATION) -> Record:
+    """The units were captured from 0.2 to 0.47 s. An error at 1.1 s replaces the end of an output."""
+    error = Error(ErrorCode.CURSOR_EXPIRED, f"the rest of {incarnation=} is lost")
+    record.viewers[0].events[-1] = Event(1.1, error)
+    record.data_loss_intervals.append(data_loss_interval)
+    return record
+
+
 def extend_fault(record: Record, end: float, has_spare_processor: bool) -> None:
     record.timed_faults[0] = TimedFault("fault", Interval(0.1, end), VIDEO, has_spare_processor)
 
@@ -247,6 +255,9 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("divergent_bundle", lambda record: alter_message(add_browser_viewer(record), 5, captions=())),
     ("wrong_cursor", lambda record: add_browser_viewer(record).events.pop(5)),
     ("missing_unit", lambda record: lose_packet(record, Interval(0.3, 0.35))),
+    ("unexpected_end", lambda record: report_loss(record, Interval(0, 0.1))),
+    ("unexpected_end", lambda record: report_loss(record, Interval(0.35, 1.2))),
+    ("unexpected_end", lambda record: report_loss(record, Interval(0.35, 0.38), INCARNATION + 1)),
     ("unjustified_suspension", lambda record: reject_packet(record, 5, SUSPENDED)),
     ("unexpected_unit", lambda record: reject_packet(record, 5, SUSPENDED)),
     ("unjustified_salvage", lambda record: setattr(lose_two_disks(record), "double_disk_loss_time", 1.1)),
@@ -307,6 +318,9 @@ class CheckerTest(unittest.TestCase):
 
     def test_accepts_missing_unit_of_two_lost_disks(self) -> None:
         self.assertEqual(find_violation_kinds(lose_packet(make_record(), Interval(0.35, 0.38))), set())
+
+    def test_accepts_error_in_incarnation_of_two_lost_disks(self) -> None:
+        self.assertEqual(find_violation_kinds(report_loss(make_record(), Interval(0.35, 0.38))), set())
 
     def test_accepts_either_outcome_of_unanswered_change(self) -> None:
         for replies in (('{"a": 2}', BOTH_KEYS), ("timeout", BOTH_KEYS), ("timeout", '{"a": 1, "b": 3}')):

@@ -6,7 +6,9 @@ erased, a majority may have committed entries that no disk holds now, so the log
 
 from itertools import pairwise, permutations
 
-from protocol import FIRST_LIVE_SALVAGE_BUNDLE, Error, WatchAccepted
+from check_publishers import SourceHistory
+from check_stalls import list_capture_times
+from protocol import FIRST_LIVE_SALVAGE_BUNDLE, Error, ErrorCode, WatchAccepted
 from record import Event, Outage, Record
 
 # docs/guarantees.md: failures that are closer together count as simultaneous.
@@ -41,7 +43,19 @@ def find_salvaged_incarnations(record: Record) -> dict[int, int]:
     return {salvage + 1: lost for salvage, lost in incarnations.items() if salvage != lost} | incarnations
 
 
-def is_loss_reported(record: Record, event: Event) -> bool:
-    """Whether an error takes the place of an output's end, after both disks of some units were destroyed."""
-    return (isinstance(event.message, Error) and event.message.message.startswith("the rest of incarnation=")
-            and any(interval.end < event.time for interval in record.data_loss_intervals))
+def find_data_loss_times(record: Record, history: SourceHistory) -> dict[tuple[str, int], float]:
+    """Maps each (channel, incarnation) that may have lost both disks of a unit to the time of that loss."""
+    times: dict[tuple[str, int], float] = {}
+    for start, end in sorted(record.data_loss_intervals):
+        for (channel, incarnation), units in history.units.items():
+            capture_times = list_capture_times(record, channel)
+            if any(start <= capture_times[key] <= end for key in units):
+                times.setdefault((channel, incarnation), end)
+    return times
+
+
+def is_loss_reported(loss_times: dict[tuple[str, int], float], channel: str, event: Event) -> bool:
+    """Whether an error replaces the end of an output of `channel` whose incarnation is in `loss_times`."""
+    return isinstance(event.message, Error) and event.message.code == ErrorCode.CURSOR_EXPIRED and any(
+        (name, event.message.message) == (channel, f"the rest of {incarnation=} is lost")
+        and time < event.time for (name, incarnation), time in loss_times.items())

@@ -11,7 +11,8 @@ from check_hls import HlsHistory
 from check_media import TRANSLATED_LANGUAGE, check_media_output, list_units
 from check_publishers import (ACKNOWLEDGED, SourceHistory, SourceUnit, UnitKey, Violation, check_last_message,
                               get_unit_key)
-from check_salvage import find_salvaged_incarnations, is_loss_reported, is_salvage_justified
+from check_salvage import (find_data_loss_times, find_salvaged_incarnations, is_loss_reported,
+                           is_salvage_justified)
 from check_shortages import ShortageChecker, find_shortage_end_time
 from check_stalls import MAX_RESUME_S, check_stalls, list_capture_times
 from fallback_marks import has_consistent_marks, is_fallback, lacks_analysis
@@ -47,6 +48,7 @@ class Checker:
         self.live_salvages: dict[tuple[str, int, str], dict[int, Bundle]] = {}
         self.fragment_salvages: dict[tuple[str, int, str], dict[int, Bundle]] = {}
         self.salvaged_incarnations = find_salvaged_incarnations(record)
+        self.data_loss_times: dict[tuple[str, int], float] = {}
         self.announced_salvages: set[tuple[str, int, str]] = set()
         self.end_indexes: dict[tuple[str, int, str], int] = {}
         self.results_by_input: dict[Hashable, bytes] = {}
@@ -60,12 +62,14 @@ class Checker:
         def add_violations(context: object, found: Iterator[Violation]) -> None:
             violations.extend(Violation(kind, f"{context}: {evidence}") for kind, evidence in found)
 
-        for client in self.record.publishers + self.record.viewers:
-            if find_shortage_end_time(client) is None and not any(
-                    is_loss_reported(self.record, event) for event in client.events[-1:]):
-                add_violations(client.name, check_last_message(client))
         for client in self.record.publishers:
             add_violations(client.name, self.history.add_publisher(client))
+        self.data_loss_times = find_data_loss_times(self.record, self.history)
+        for client in self.record.publishers + self.record.viewers:
+            if find_shortage_end_time(client) is None and not any(
+                    is_loss_reported(self.data_loss_times, client.channel, event)
+                    for event in client.events[-1:]):
+                add_violations(client.name, check_last_message(client))
         shortages = ShortageChecker(self.record, self.history)
         add_violations("shortage", shortages.find_violations())
         self.counts.update(ended_channels=len(shortages.end_times), suspended_seconds=round(
@@ -107,7 +111,7 @@ class Checker:
         if client.is_browser:
             yield from check_descriptions(client, request.language)
         for time, message in client.events:
-            if is_loss_reported(self.record, Event(time, message)):
+            if is_loss_reported(self.data_loss_times, client.channel, Event(time, message)):
                 message = EndOfStream()
             if isinstance(message, WatchAccepted):
                 if cursor and message.cursor != cursor and (

@@ -36,6 +36,7 @@ class ErrorCode(IntEnum):
     UNKNOWN_LANGUAGE = 12
     REPLACED = 13
     INCARNATION_LOST = 15
+    CURSOR_EXPIRED = 16
     TOO_SLOW = 17
 
 

@@ -98,9 +98,11 @@ TEST(Shortage, WithoutAStarvationOnlyAFullDiskEndsAChannelAtOnce) {
     std::vector<ChannelService> services = make_services(1);
     services[0].forced_end_time = 20s;
     services[0].was_ended_by_full_disk = is_disk_full;
-    ViolationLog violations;
-    check_suspensions(services, {}, violations);
-    EXPECT_EQ(count_violations(violations).contains("premature_end"), !is_disk_full);
+    for (const bool has_disk_limit : {false, true}) {
+      ViolationLog violations;
+      check_suspensions(services, {}, violations, has_disk_limit);
+      EXPECT_EQ(count_violations(violations).contains("premature_end"), !(is_disk_full && has_disk_limit));
+    }
   }
 }
 

@@ -83,7 +83,10 @@ class LocalRun {
     record_.measurements = load_->finish();
     record_.faults = observer_.get_outcomes();
     record_.merger_failures = observer_.get_merger_failures();
-    check_suspensions(list_services(), list_starvations(), record_.measurements.violations);
+    const bool has_disk_limit =
+        plan_.scenario.cluster.merger_disk_size != 0 ||
+        std::ranges::count(node_faults_, FaultAction::fill_disk, &FaultSpec::action) != 0;
+    check_suspensions(list_services(), list_starvations(), record_.measurements.violations, has_disk_limit);
     finish_audit();
     return std::move(record_);
   }

@@ -166,7 +166,7 @@ std::optional<double> count_survivors(std::span<const ChannelService> channels,
 }  // namespace
 
 void check_suspensions(std::span<const ChannelService> channels, std::span<const Starvation> starvations,
-                       ViolationLog& violations) {
+                       ViolationLog& violations, bool has_disk_limit) {
   check_suspension_causes(channels, violations);
   for (const ChannelService& channel : channels) {
     // A channel that exceeds its reservation is last in the order, and if the excess is large it is ended
@@ -179,7 +179,7 @@ void check_suspensions(std::span<const ChannelService> channels, std::span<const
     // Any of its nodes may be short if it has taken over the work of a failed one.
     check_order(channel, channels, nodes.empty() ? channel.used_nodes : nodes, violations);
     check_durations(channel, starvations, violations);
-    if (channel.forced_end_time && !channel.was_ended_by_full_disk)
+    if (channel.forced_end_time && !(has_disk_limit && channel.was_ended_by_full_disk))
       check_end(channel, *channel.forced_end_time, starvations, violations);
   }
 }

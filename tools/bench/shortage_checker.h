@@ -20,9 +20,10 @@ struct Starvation {
 
 /// Reports each channel that was interrupted while a lower one on the same nodes was served. It also
 /// reports a suspension that started although no unit was late or that lasted too long, and an end that came
-/// before 10 s of suspension or after the starvations.
+/// before 10 s of suspension or after the starvations. A full disk justifies such an end only if
+/// `has_disk_limit`, which says that the scenario fills a disk or limits its size.
 void check_suspensions(std::span<const ChannelService> channels, std::span<const Starvation> starvations,
-                       ViolationLog& violations);
+                       ViolationLog& violations, bool has_disk_limit = false);
 
 /// A control run measures what the remaining capacity carries, so a backlog must not get it through `fault`.
 void make_starvation_permanent(FaultSpec& fault);

@@ -372,14 +372,18 @@ TEST_F(LastCopyTest, LiveViewerGetsTheUnitsThatOnlyTheAbsentMajorityHolds) {
   get_network().heal_partitions();
   for (const size_t index : {0, 1}) get_cluster().start_node(*replicas[index]);
   run_for(3s);
+  const Reading reading = read_output();
+  ASSERT_GT(reading.bundle_count, 60);
   size_t missing_count = 0;
-  for (const auto& [index, bundle] : read_output().bundles) {
+  for (const auto& [index, bundle] : reading.bundles) {
     if (bundle.video.frames.empty()) continue;
     const Unit& frame = bundle.video.frames.back().unit;
-    missing_count += frame.sequence > *sequences.begin() && !sequences.contains(frame.sequence) &&
-                     get_workload().is_acknowledged(frame);
+    if (frame.sequence < *sequences.begin() || sequences.contains(frame.sequence)) continue;
+    EXPECT_FALSE(get_workload().is_acknowledged(frame)) << "sequence=" << frame.sequence;
+    ++missing_count;
   }
-  EXPECT_EQ(missing_count, 0);
+  // Frames with an unknown outcome, which are at most those of the partition.
+  EXPECT_LE(missing_count, 7);
 }
 
 TEST_F(LastCopyTest, PinnedViewerFinishesBesideOneAbsentAndOneRestartedReplica) {

@@ -249,7 +249,8 @@ void ChannelWorkload::enter_incarnation(ViewerRecord& record, ChannelId incarnat
   }
 }
 
-void ChannelWorkload::read_salvage(const ViewerRecord& record, const Cursor& cursor) {
+void ChannelWorkload::read_salvage(ViewerRecord& record, const Cursor& cursor) {
+  record.has_salvage = true;
   if (cluster_.get_wiped_merger_count() < 2 && !cluster_.has_restart_beside_wipe(cursor.incarnation)) {
     violations_.add("premature_end", "channel={} ends early, although wiped_merger_count={}",
                     to_integer(cursor.incarnation), cluster_.get_wiped_merger_count());
@@ -313,8 +314,8 @@ void ChannelWorkload::handle_viewer_end(ViewerRecord& record, const std::optiona
   if (!error) return;
   const Cursor cursor = record.viewer->get_cursor().value_or(Cursor{});
   record.has_expired = (error->code == ErrorCode::cursor_expired &&
-                        (may_have_expired(record.cursor_time) || is_end_lost(cursor) ||
-                         is_bundle_lost(cursor) || reports_lost_units(record, *error))) ||
+                        (may_have_expired(record.cursor_time) || is_bundle_lost(cursor) ||
+                         reports_lost_units(record, cursor, *error))) ||
                        (error->code == ErrorCode::unknown_channel && may_channel_be_removed());
   if (record.has_expired) return;
   violations_.add("viewer_failed", "name={} channel={} is_pinned={} code={} message={}",
@@ -322,9 +323,11 @@ void ChannelWorkload::handle_viewer_end(ViewerRecord& record, const std::optiona
                   to_integer(error->code), error->message);
 }
 
-bool ChannelWorkload::reports_lost_units(const ViewerRecord& record, const Error& error) const {
+bool ChannelWorkload::reports_lost_units(const ViewerRecord& record, const Cursor& cursor,
+                                         const Error& error) const {
   const ChannelId incarnation = record.history.incarnation;
-  return (error.message.starts_with("the rest of") && checker_.has_lost_unit(incarnation)) ||
+  return (error.message.starts_with("the rest of") &&
+          (checker_.has_lost_unit(incarnation) || is_end_lost(cursor, record.has_salvage))) ||
          (error.message.starts_with("the log of") && log_.may_diverge(incarnation));
 }
 
@@ -344,16 +347,16 @@ bool ChannelWorkload::is_bundle_lost(const Cursor& cursor) const {
          std::ranges::none_of(cluster_.get_nodes(), can_replay);
 }
 
-bool ChannelWorkload::is_end_lost(const Cursor& cursor) const {
+bool ChannelWorkload::is_end_lost(const Cursor& cursor, bool has_salvage) const {
   const auto has_more = [&](const SimulatedNode& node, const ChannelEntry& channel) {
     const auto found = node.data.disk.replicas.find(channel.id);
     if (found == node.data.disk.replicas.end()) return false;
-    // A copy may not know that its latest checkpoint is committed.
+    // A copy may not know that its latest checkpoint is committed. Its salvage then has those units.
     const auto later_count = std::ranges::count_if(found->second.entries, [&](const LogEntry& entry) {
       const auto* checkpoint = std::get_if<CheckpointRecord>(&entry.record);
       return checkpoint != nullptr && checkpoint->next_bundle > cursor.next_bundle;
     });
-    return later_count > 1 ||
+    return later_count > (has_salvage ? 1 : 0) ||
            found->second.get_last_entry() >= EntryId{channel.final_term, channel.final_index};
   };
   return cluster_.count_wiped_replicas(cursor.incarnation) >= 2 &&

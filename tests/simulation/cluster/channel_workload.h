@@ -38,6 +38,7 @@ class ChannelWorkload {
     bool is_finished = false;
     /// Retention removed bundles before the viewer read them.
     bool has_expired = false;
+    bool has_salvage = false;
     bool is_last_bundle_raw = false;
     /// No bundle at or after the viewer's cursor was logged before this time.
     Duration cursor_time{};
@@ -107,17 +108,17 @@ class ChannelWorkload {
   /// The node has run, unpaused and with all its links, since before the last possible loss of a quorum.
   bool is_node_available(const SimulatedNode& node) const;
   void enter_incarnation(ViewerRecord& record, ChannelId incarnation);
-  void read_salvage(const ViewerRecord& record, const Cursor& cursor);
+  void read_salvage(ViewerRecord& record, const Cursor& cursor);
   void record_gap(ViewerRecord& record) const;
   void handle_bundle(ViewerRecord& record, const Bundle& bundle);
   void check_playout_delay(const Unit& unit);
   void handle_viewer_end(ViewerRecord& record, const std::optional<Error>& error);
   /// `error` names a truncated or rolled-back log, and the incarnation has really lost committed entries.
-  bool reports_lost_units(const ViewerRecord& record, const Error& error) const;
+  bool reports_lost_units(const ViewerRecord& record, const Cursor& cursor, const Error& error) const;
   /// Every disk that held the bundle was wiped before a new member had fetched it.
   bool is_bundle_lost(const Cursor& cursor) const;
   /// Two disks were wiped, none has the log's final entry, and `cursor` is at the end of what they have.
-  bool is_end_lost(const Cursor& cursor) const;
+  bool is_end_lost(const Cursor& cursor, bool has_salvage) const;
   /// True if the retention time has passed since `start_time` on the fastest clock of the cluster.
   bool may_have_expired(Duration start_time) const;
   bool may_channel_be_removed() const { return stream_end_time_ && may_have_expired(*stream_end_time_); }
