@@ -53,7 +53,7 @@ and 15, load up to 45) passed the narrower checks, and lacked 2 to 7 pictures.
 
 ## The missing voice-over
 
-`VoiceOverDoesNotShiftTheOriginalAudio` failed once at a load of 88. Ten busy loops beside it on two cores reproduced that.
+`VoiceOverTest.DoesNotShiftTheOriginalAudio` failed once at a load of 88. Ten busy loops beside it on two cores reproduced that.
 The recognizer's thread has nice 5 and got as little as 2.5% of a core. Once it was 5 s behind it blocked the stage, and the
 stage's process was replaced every few seconds, each time loading the model again. So the 14 s clip was a hidden speed limit.
 
@@ -235,7 +235,7 @@ No existing limit, seed or workload was relaxed.
 
 ### Review of the suspension checker
 
-It checks the order, the 10 s before an end and the 70% share, and reports suspended channels and seconds. These cases still pass:
+It checks the order, the 10 s before an end and the 70% share, and reports suspended channels and seconds. These cases passed it, of which [the second and the last still do](bug-suspension-checker-holes.md):
 
 - Without a `starve` fault, it checks only the order. If killed nodes permit ends at all, the lowest 116 of 120 channels may end at once.
 - The control run uses the same product. If it suspends one channel, the 70% check passes.

@@ -53,8 +53,8 @@ A review rejected it, because the two less current members could then elect a le
 
 | Defect | Evidence | Fix |
 | --- | --- | --- |
-| The most current member cannot campaign, and two old disks may | `OldDisksDoNotOutvoteAMemberWithAnOldMembership`: the members returned the old value with the first fix | After 5 s all members stop, and the most current one founds a new cluster. 10.5 s for the whole test, 3 of 3 |
-| `--force-new-cluster` dropped the last acknowledged write, and the members then returned different values | `ANewClusterKeepsWritesPastTheStoredCommitIndex` failed 3 of 3 | The supervisor first appends a state record that commits the whole log |
+| The most current member cannot campaign, and two old disks may | In a test with two old disks, the members returned the old value with the first fix | After 5 s all members stop, and the most current one founds a new cluster. 10.5 s for the whole test, 3 of 3 |
+| `--force-new-cluster` dropped the last acknowledged write, and the members then returned different values | A test with a write past the stored commit index failed 3 of 3 | The supervisor first appends a state record that commits the whole log |
 | A disk rolled back to when its member was the only voter elects itself | By reading; not reproduced | A marker file stays until the member has seen a second voter. A marked disk never resumes |
 
 Committing the whole log is safe: it is the most current of all members, so it holds every acknowledged write, and its
