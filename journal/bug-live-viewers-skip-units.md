@@ -38,7 +38,7 @@ After an outage of all mergers, a broadcast whose disks do not return starts up 
 - [Other clients](bug-plain-viewers-skip-units.md) and [HLS](bug-hls-lacks-salvage.md) needed fixes of their own.
 - Units whose two disks are both away come [from the ingest](bug-absent-majority-holds-units.md).
 - A restarted or spare merger has not seen the units arrive, and so holds a delayed language's salvage for too long. With its stall check on at double failures,
-  `sentences` had gaps of 2.2 and 2.6 s in 2 of 120 seeds, so that check stays off.
+  `sentences` had gaps of 2.2 and 2.6 s in 2 of 120 seeds, so that check stays off. After the later fixes, 3 of 800 seeds had gaps of 2.4 to 3 s.
 - In 1 of 2,950 simulator seeds, a stale last copy answered while a stalled leader held more, and the viewer moved on.
 - Pinned viewers can still see different ends of one output after a lost majority.
 
