@@ -340,14 +340,17 @@ void FeedPool::correct_release_times(Route& route) {
     open_subscription(route, *link);
   }
   // A merger that was paused or has restarted overestimates when its last units arrived. One session has sent
-  // them before any unit of the successor, whereas a replaced session may have gone on.
+  // them before any unit of the successor, whereas a replaced session may have gone on. So may an unreported
+  // one, which only the timestamps reveal, and only if the successor has kept their offset.
   if (feed.get_status().successor == ChannelId::none || feed.get_cache() == nullptr ||
       !feed.get_cache()->get_next_release_time())
     return;
   const ChannelEntry* channel = directory_.find_channel(feed.get_channel());
   const ChannelEntry* successor = directory_.find_channel(feed.get_status().successor);
   if (channel != nullptr && successor != nullptr && successor->state != ChannelState::starting &&
-      channel->session_id != 0 && successor->session_id == channel->session_id)
+      channel->session_id != 0 && successor->session_id == channel->session_id &&
+      successor->unconfirmed_predecessor == ChannelId::none &&
+      successor->timestamp_offset == channel->timestamp_offset)
     feed.precede_feed(get_live_feed(*successor, false));
 }
 
