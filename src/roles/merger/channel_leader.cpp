@@ -28,6 +28,7 @@ ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, Playo
 
 void ChannelLeader::follow_entry(const ChannelEntry& entry) {
   is_interrupted_ = entry.is_interrupted;
+  outputs_.set_end_expected(is_interrupted_);
   input_.follow_entry(entry);
   leases_.follow_entry(entry);
   if (entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id)

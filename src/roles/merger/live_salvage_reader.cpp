@@ -131,8 +131,7 @@ std::vector<Release> LiveSalvageReader::build_extension(uint64_t unit_count, boo
   start += std::ranges::count_if(get_salvage(unit_count), [](const Release& release) {
     return std::holds_alternative<VideoRelease>(release);
   });
-  const bool has_ended = gap_until_.video == SourceTime::max() && gap_until_.audio == SourceTime::max();
-  return (is_final || has_ended ? build_salvage : build_salvage_prefix)(log_.get_config(), units, start);
+  return (is_final || has_ended() ? build_salvage : build_salvage_prefix)(log_.get_config(), units, start);
 }
 
 BundleIndex LiveSalvageReader::find_last_resumable_bundle(uint64_t unit_count) {

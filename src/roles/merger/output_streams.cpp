@@ -258,6 +258,10 @@ void OutputStreams::send_live_salvage(Subscription& subscription, OutputEnded en
     end.live_salvage_start = reader.find_start();
   } else {
     for (const Release& release : reader.get_salvage(unit_count)) send(subscription, release);
+    // The edge does not ask this leader again, and the extension lacks its last units until the log ends.
+    if (is_end_expected_ && reader.needs_end(unit_count) &&
+        runtime_.now() < subscription.open_time + interruption_timeout)
+      return;
     for (const Release& release : reader.build_extension(unit_count, end.has_salvage && !is_truncated_))
       send(subscription, release);
     end.last_resumable_bundle = reader.find_last_resumable_bundle(unit_count);

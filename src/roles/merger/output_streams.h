@@ -53,6 +53,8 @@ class OutputStreams {
   void prefetch_members() const { prefetch_elements(subscriptions_); }
   /// For a leader whose log takes no more input; `end` follows them. A last copy always serves live salvages.
   void allow_live_salvage(EndRelease end) { live_salvage_end_ = end; }
+  /// For the leader of an interrupted log, which is about to commit the EndRecord.
+  void set_end_expected(bool is_expected) { is_end_expected_ = is_expected; }
   void set_carried_units(const std::shared_ptr<const CarriedUnits>& units) {
     if (std::exchange(carried_units_, units) != units) live_salvages_.clear();
   }
@@ -109,6 +111,7 @@ class OutputStreams {
   const Duration max_viewer_delay_;
   std::function<void()> request_flush_;
   bool is_truncated_ = false;
+  bool is_end_expected_ = false;
   SlidingWindow<std::pair<LogIndex, Release>> uncommitted_;
   std::vector<Subscription> subscriptions_;
   std::optional<EndRelease> live_salvage_end_;

@@ -153,6 +153,20 @@ TEST_P(SalvageExtensionTest, ViewerInTheSalvageOfAnOutdatedCopyGetsTheUnitsOfARe
   finish_run();
 }
 
+TEST_P(SalvageExtensionTest, NewLeaderExtendsTheSalvageWithTheFramesWhoseAudioItLacks) {
+  plan.workloads.front().accepts_salvage = GetParam();
+  plan.workloads.front().source.send_lag.audio = 100ms;
+  ASSERT_NO_FATAL_FAILURE(extend_salvage_of_outdated_copy([this] {
+    for (const size_t index : {0, 1}) {
+      SimulatedCluster::kill_node(*replicas[index]);
+      replicas[index]->host.resume();
+      get_cluster().start_node(*replicas[index]);
+    }
+  }));
+  EXPECT_THAT(skipped_units, IsEmpty());
+  finish_run();
+}
+
 /// The publisher and two mergers fail, and an operator ends the channel. The parameter is `accepts_salvage`.
 class OperatorEndTest : public UnitLossTest, public testing::WithParamInterface<bool> {
  protected:
