@@ -29,7 +29,8 @@ class LiveSalvageReader {
   /// ones are included only if the log has ended or `is_final`, because no longer log can then pair them
   /// otherwise.
   std::vector<Release> build_extension(uint64_t unit_count, bool is_final);
-  /// The log has more than `unit_count` units and no committed end, so build_extension may omit the last ones.
+  /// The log has more than `unit_count` units and no committed end, so build_extension may omit the last
+  /// ones.
   bool needs_end(uint64_t unit_count) const { return unit_count < remaining_->units.size() && !has_ended(); }
   /// See OutputEnded::last_resumable_bundle.
   BundleIndex find_last_resumable_bundle(uint64_t unit_count);
