@@ -483,7 +483,11 @@ void Track::find_processor(Instant now) {
     return;
   }
   if (has_accepted_lease_) next_offer_time_ = now + LeaseTiming::offer_interval;
-  if (fallback_reason_ == FallbackReason::none &&
+  const bool has_outdated_reason =
+      fallback_reason_ == FallbackReason::deadline &&
+      std::ranges::none_of(get_placement().get_processors(),
+                           [](const auto& item) { return item.second->is_up(); });
+  if ((fallback_reason_ == FallbackReason::none || has_outdated_reason) &&
       get_placement().is_exhaustion_certain(now, context_.timing.links.get_reply_timeout()) &&
       !expects_eviction(now)) {
     fallback_reason_ = FallbackReason::no_processor;
