@@ -25,18 +25,18 @@ void UnitBuilder::add_frame(MediaFrame frame) {
   const AacFormat format = parse_adts_header(frame.payload).value().format;
   audio_pause_start_.reset();
   if (!video_pause_start_) video_pause_start_ = frame.decode_time;
-  if (frame.decode_time - *video_pause_start_ > video_pause_timeout) flush_video();
+  if (frame.decode_time - *video_pause_start_ > video_pause_timeout) flush_video(frame.decode_time);
   waiting_packets_.push_back(std::move(frame.payload));
   audio_clock_.add_packet(frame.decode_time, AacFormat::frame_sample_count, format.get_sample_rate());
 }
 
 void UnitBuilder::flush() {
-  flush_video();
+  flush_video(Duration::max());
   audio_clock_.flush();
 }
 
-void UnitBuilder::flush_video() {
-  while (!waiting_frames_.empty()) rank_video_frame();
+void UnitBuilder::flush_video(Duration end_time) {
+  while (!waiting_frames_.empty() && presentation_times_.top() <= end_time) rank_video_frame();
   emit_video_units();
 }
 

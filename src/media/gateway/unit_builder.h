@@ -27,7 +27,8 @@ class UnitBuilder {
     Duration keyframe_offset{};
   };
 
-  void flush_video();
+  /// Emits the units up to `end_time`. A B-frame that is decoded after a pause may precede the later ones.
+  void flush_video(Duration end_time);
   void add_video_frame(MediaFrame frame);
   /// No frame after the one decoded at `decode_time` is presented before the first of `presentation_times_`.
   bool is_first_rank_final(Duration decode_time) const;

@@ -67,6 +67,19 @@ TEST_F(UnitBuilderTest, VideoThatStopsIsEmittedWhileAudioGoesOn) {
   EXPECT_THAT(times_us.video, ElementsAre(80'000));
 }
 
+TEST_F(UnitBuilderTest, FramesThatArePresentedAfterAPauseKeepTheirRank) {
+  add_video(0, 80);
+  add_video(40, 120, false);
+  add_video(80, 3200, false);
+  add_video(120, 3160, false);
+  for (int64_t time_ms = 120; time_ms < 3000; time_ms += 23) add_audio(time_ms);
+  EXPECT_THAT(times_us.video, ElementsAre(80'000, 120'000));
+  add_video(3000, 3000, false);
+  add_video(3160, 3240, false);
+  builder.flush();
+  EXPECT_THAT(times_us.video, ElementsAre(80'000, 120'000, 3'000'000, 3'160'000, 3'200'000, 3'240'000));
+}
+
 TEST_F(UnitBuilderTest, VideoStartsAtKeyframeAndNeverRepeatsTimestamp) {
   add_video(0, 0, false);
   for (const int64_t time : {40, 40, 80}) add_video(time, time);
