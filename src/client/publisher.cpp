@@ -90,7 +90,7 @@ class Publisher::Impl {
   void send_request(ServerConnection& server) {
     ++session_.attempt;
     is_request_hedged_ = is_streaming_;
-    if (options_.is_backup) server.send(PublishAsBackup{});
+    if (options_.is_backup) server.send(PublishAsWaitingBackup{awaited_incarnation_});
     if (is_continuation_) server.send(PublishAsContinuation{});
     server.send(PublishRequest{.channel = options_.channel.to_client_format(),
                                .token = options_.renew_token
@@ -108,8 +108,9 @@ class Publisher::Impl {
   }
 
   void handle_frame(const Frame& frame) {
-    dispatch_frame<PublishAck, PublishAccepted, PublishWaiting, PublishDelayed, PublishForwarded,
-                   ChannelSuspension>(frame, [this](const auto& message) { handle_message(message); });
+    dispatch_frame<PublishAck, PublishAccepted, PublishWaiting, AwaitedIncarnation, PublishDelayed,
+                   PublishForwarded, ChannelSuspension>(
+        frame, [this](const auto& message) { handle_message(message); });
     notify_handler();
   }
 
@@ -129,6 +130,7 @@ class Publisher::Impl {
   }
 
   void handle_message(const PublishWaiting&) { notifications_.is_waiting = true; }
+  void handle_message(const AwaitedIncarnation& awaited) { awaited_incarnation_ = awaited.incarnation; }
   void handle_message(const PublishDelayed&) { notifications_.is_delayed = true; }
   void handle_message(const ChannelSuspension& suspension) {
     is_suspended_ = !suspension.reason.empty();
@@ -151,7 +153,7 @@ class Publisher::Impl {
     // No unit is lost, so the publisher only asks again.
     if (std::exchange(is_request_hedged_, false) && is_behind(accepted.progress)) return reconnect_after(0us);
     session_.resumed_incarnation = accepted.incarnation;
-    lost_incarnation_ = ChannelId::none;
+    lost_incarnation_ = awaited_incarnation_ = ChannelId::none;
     has_been_accepted_ = true;
     is_continuation_ = false;
     connection_.mark_accepted();
@@ -296,6 +298,8 @@ class Publisher::Impl {
   std::shared_ptr<Handlers> handlers_;
   PublisherSession session_;
   ChannelId lost_incarnation_ = ChannelId::none;
+  /// See PublishAsWaitingBackup.
+  ChannelId awaited_incarnation_ = ChannelId::none;
   /// Unknown until a unit is acknowledged.
   std::optional<Duration> timestamp_offset_;
   /// See PublishRequest.

@@ -20,4 +20,19 @@ struct PublishDelayed {
   static constexpr MessageType type = 19;
 };
 
+/// Precedes the first PublishWaiting of a connection for each incarnation.
+struct AwaitedIncarnation {
+  static constexpr MessageType type = 28;
+  ChannelId incarnation = ChannelId::none;
+};
+
+/// PublishAsBackup with its extension, which ingests of earlier releases skip.
+struct PublishAsWaitingBackup {
+  static constexpr MessageType type = PublishAsBackup::type;
+  static constexpr size_t base_field_count = 0;
+  /// From the last AwaitedIncarnation, unless the session has been accepted since. The request is refused if
+  /// an operator has ended that broadcast.
+  ChannelId awaited_incarnation = ChannelId::none;
+};
+
 }  // namespace tracksplit

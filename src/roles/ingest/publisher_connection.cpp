@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 #include "base/core/check.h"
-#include "protocol/client/backup_messages.h"
 #include "protocol/peer/operator_end.h"
 
 namespace tracksplit {
@@ -79,8 +78,8 @@ void PublisherConnection::handle_frame(const Frame& frame) {
     return;
   }
   try {
-    const bool is_known = dispatch_frame<PublishUnit, PublishRequest, PublishEnd, Heartbeat, PublishAsBackup,
-                                         PublishAsContinuation>(
+    const bool is_known = dispatch_frame<PublishUnit, PublishRequest, PublishEnd, Heartbeat,
+                                         PublishAsWaitingBackup, PublishAsContinuation>(
         frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
     if (!is_known) throw ProtocolError("an ingest accepts only the types 2, 10, 12, 14, 15 and 17");
   } catch (const ProtocolError& error) {
@@ -101,6 +100,7 @@ void PublisherConnection::handle_message(PublishRequest&& request) {
     return close_with_error(*error);
   }
   request_ = std::move(request);
+  if (is_awaited_broadcast_ended()) return close_with_error(make_operator_end_error());
   validator_ = UnitValidator(request_.channel.rates);
   rates_.set_reserved_rates(request_.channel.rates);
   connection_->set_max_body_size(unit_header_size + max_payload_size);
@@ -163,6 +163,14 @@ void PublisherConnection::handle_resolution(const std::variant<ChannelId, Error>
   if (is_closed()) return;
   if (const auto* error = std::get_if<Error>(&result)) return close_with_error(*error);
   attach_channel(std::get<ChannelId>(result));
+}
+
+bool PublisherConnection::is_awaited_broadcast_ended() const {
+  if (awaited_incarnation_ == ChannelId::none || is_resuming()) return false;
+  const ChannelEntry* entry = context_.directory.find_channel(awaited_incarnation_);
+  if (entry != nullptr) return entry->name == request_.channel.name && entry->is_ended_by_operator;
+  entry = context_.directory.find_channel_by_name(request_.channel.name);
+  return entry != nullptr && entry->is_continuation_of(awaited_incarnation_) && entry->is_ended_by_operator;
 }
 
 void PublisherConnection::handle_channel_removal(ChannelId channel) {
@@ -262,6 +270,9 @@ void PublisherConnection::handle_message(const InputProgress& message) {
     queue_ack(progress);
   } else if (progress.is_ended && !is_resuming()) {
     return handle_channel_end({});
+  } else if (is_awaited_broadcast_ended()) {
+    // The directory view was older when the request arrived.
+    return close_with_error(make_operator_end_error());
   } else {
     set_state(State::accepted);
     if (const auto earlier = context_.rates_by_channel.find(message.stream.channel);
@@ -291,7 +302,10 @@ void PublisherConnection::handle_message(const InputOccupied& message) {
   if (!message.may_have_stopped) delay_report_time_ = context_.runtime.now();
   if (state_ == State::awaiting_takeover && !message.is_takeover_near) return;
   set_state(State::awaiting_takeover);
-  is_waiting_backup_ = true;
+  if (!std::exchange(is_waiting_backup_, true) || awaited_incarnation_ != message.stream.channel) {
+    awaited_incarnation_ = message.stream.channel;
+    send(AwaitedIncarnation{awaited_incarnation_});
+  }
   send(PublishWaiting{});
 }
 
@@ -317,7 +331,7 @@ void PublisherConnection::handle_channel_end(const Error& error) {
   }
   // A retry would continue the show without the operator's settings. The leader may know before this ingest.
   if (const Error operator_end = make_operator_end_error();
-      is_waiting_backup_ &&
+      awaited_incarnation_ != ChannelId::none &&
       (error.message == operator_end.message || (entry != nullptr && entry->is_ended_by_operator)))
     return close_with_error(operator_end);
   // The directory still lists the previous stream as live; a new publisher gets a new incarnation after it.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/client/backup_messages.h"
 #include "roles/ingest/arrival_clock.h"
 #include "roles/ingest/channel_resolver.h"
 #include "roles/ingest/ingest_context.h"
@@ -66,8 +67,9 @@ class PublisherConnection {
 
   void handle_frame(const Frame& frame);
   void handle_message(PublishAsContinuation&&) { is_continuation_ = true; }
-  void handle_message(PublishAsBackup&&) {
+  void handle_message(PublishAsWaitingBackup&& message) {
     is_backup_ = true;
+    if (state_ == State::awaiting_request) awaited_incarnation_ = message.awaited_incarnation;
     if (stream_) stream_->record_new_input();
   }
   void handle_message(PublishRequest&& request);
@@ -81,6 +83,9 @@ class PublisherConnection {
   void report_conflict();
   bool is_current_stream(const StreamKey& key) const;
   bool is_resuming() const { return request_.session.resumed_incarnation != ChannelId::none; }
+  /// An operator has ended the broadcast that this backup waits for. If it started another one, the show
+  /// would continue without the operator's settings.
+  bool is_awaited_broadcast_ended() const;
   void handle_channel_removal(ChannelId channel);
   void handle_channel_end(const Error& error);
 
@@ -125,6 +130,8 @@ class PublisherConnection {
   bool is_backup_ = false;
   /// It has been sent PublishWaiting, possibly for an earlier incarnation.
   bool is_waiting_backup_ = false;
+  /// The latest one in which the session has waited as a backup, possibly on an earlier connection.
+  ChannelId awaited_incarnation_ = ChannelId::none;
   bool is_continuation_ = false;
   /// Why the request cannot take the channel over. The directory lists a stream as live until its output is
   /// complete, so this is final only once the leader has confirmed that the stream has not ended.

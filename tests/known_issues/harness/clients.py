@@ -12,6 +12,7 @@ from dataclasses import dataclass
 
 from wire import (
     AUDIO,
+    AWAITED_INCARNATION,
     BUNDLE,
     BUNDLES_SKIPPED,
     Connection,
@@ -162,6 +163,7 @@ class Publisher(ReconnectingClient):
     ):
         super().__init__(record, addresses, "publisher")
         self.settings, self.is_backup, self.on_incarnation = settings, is_backup, on_incarnation
+        self.backup_body = b""
         self.tag = next(record.session_tags)
         self.first_timestamp_us = first_timestamp_us
         self.session_id, self.attempt = random.getrandbits(62) + 1, 0
@@ -207,7 +209,7 @@ class Publisher(ReconnectingClient):
         )
         connection.send(
             encode_frame(HEARTBEAT) * self.can_hedge
-            + encode_frame(PUBLISH_AS_BACKUP) * self.is_backup
+            + encode_frame(PUBLISH_AS_BACKUP, self.backup_body) * self.is_backup
             + encode_frame(PUBLISH_AS_CONTINUATION) * self.is_continuation
             + encode_frame(PUBLISH_REQUEST, body)
         )
@@ -216,7 +218,10 @@ class Publisher(ReconnectingClient):
     def handle_frame(self, connection, message_type, body):
         if message_type == PUBLISH_ACK:
             self.apply_progress(connection, decode_progress(body, 0))
+        elif message_type == AWAITED_INCARNATION:
+            self.backup_body = struct.pack("<II", 0, len(body)) + body
         elif message_type == PUBLISH_ACCEPTED:
+            self.backup_body = b""
             connection.incarnation = struct.unpack_from("<Q", body)[0]
             progress = decode_progress(body, 8)
             self.add_event("accepted", connection.incarnation, progress, connection.address)

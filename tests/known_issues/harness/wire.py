@@ -30,7 +30,8 @@ KEYFRAME, DECODE_ONLY, FALLBACK, WITHHELD, UNTRANSLATED, REPEATED = 1, 2, 4, 8, 
     RENDITION_CHANGE,
     BUNDLES_SKIPPED,
     PADDING,
-) = range(20, 28)
+    AWAITED_INCARNATION,
+) = range(20, 29)
 ERROR_NAMES = dict(
     enumerate(
         "malformed_message unsupported_version message_too_large bad_checksum timestamp_regression"
