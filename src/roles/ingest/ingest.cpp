@@ -216,6 +216,8 @@ class Ingest::Impl {
     for (const auto& [id, publisher] : publishers_) publisher->handle_tick();
     absl::erase_if(publishers_, [](const auto& item) { return item.second->is_closed(); });
     context_.references.handle_tick();
+    std::erase_if(context_.detached_units,
+                  [this](const auto& item) { return context_.runtime.now() >= item.second.expiry_time; });
   }
 
   uint32_t count_publishers() const { return context_.connections_by_channel.size(); }

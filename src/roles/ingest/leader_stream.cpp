@@ -183,6 +183,13 @@ CarriedUnits LeaderStream::list_carried_units() const {
   return message;
 }
 
+RetainedUnits LeaderStream::take_retained_units() {
+  window_.for_each([&](const Unit& unit) {
+    if (unit.sequence < forwarded_end_[unit.source]) retained_units_.add_unsettled_unit(unit);
+  });
+  return std::exchange(retained_units_, {});
+}
+
 void LeaderStream::apply_progress(const InputProgress& message) {
   const PublishProgress& progress = message.progress;
   is_answered_ = true;
@@ -192,6 +199,7 @@ void LeaderStream::apply_progress(const InputProgress& message) {
   const size_t previous_count = window_.size();
   for (const auto& range : progress.rejected)
     rejected_end_[range.source] = std::max(rejected_end_[range.source], range.end_sequence);
+  retained_units_.settle_units(progress);
   while (auto unit = window_.pop_below(progress.next_sequence)) {
     const Source source = unit->source;
     unit_times_[source].pop_front();

@@ -77,6 +77,9 @@ class LeaderStream {
   void discard_deferred_units() { deferred_units_.clear(); }
   void apply_progress(const InputProgress& message);
   CarriedUnits list_carried_units() const;
+  /// For the session's next connection, which sets them before its first progress.
+  RetainedUnits take_retained_units();
+  void set_retained_units(RetainedUnits units) { retained_units_ = std::move(units); }
 
   /// Of the last acknowledged units, with the session's offset.
   const PerSource<std::optional<SourceTime>>& get_acknowledged_timestamps() const {

@@ -209,8 +209,12 @@ void PublisherConnection::report_conflict() {
 
 void PublisherConnection::detach_channel() {
   if (!stream_) return;
-  if (state_ == State::accepted && context_.directory.find_channel(stream_->get_key().channel) != nullptr)
+  if (state_ == State::accepted && context_.directory.find_channel(stream_->get_key().channel) != nullptr) {
     context_.rates_by_channel[stream_->get_key().channel] = rates_;
+    context_.detached_units[stream_->get_key().channel] = {
+        request_.session.id, stream_->take_retained_units(),
+        context_.runtime.now() + RetainedUnits::max_duration};
+  }
   // The ingest of an earlier connection may have failed without this report.
   TimelineEnd acknowledged_end{stream_->get_acknowledged_timestamps()};
   if (is_resuming()) acknowledged_end.merge_from({request_.acknowledged_timestamps});
@@ -253,6 +257,11 @@ void PublisherConnection::handle_message(const InputProgress& message) {
   }
   outage_monitor_.record_progress(context_.runtime.get_observed_time());
   update_interruption();
+  if (state_ != State::accepted) {
+    const auto detached = context_.detached_units.extract(message.stream.channel);
+    if (detached && detached.mapped().session_id == request_.session.id)
+      stream_->set_retained_units(std::move(detached.mapped().units));
+  }
   stream_->apply_progress(message);
   for (const NodeId merger : limiting_mergers_) context_.overload.record_progress(merger);
   validator_.advance_to(progress.next_sequence);

@@ -4,7 +4,19 @@
 
 namespace tracksplit {
 
+void RetainedUnits::add_unsettled_unit(Unit unit) {
+  if (unit.sequence < unsettled_end_[unit.source]) return;
+  unsettled_end_[unit.source] = unit.sequence + 1;
+  unsettled_units_.push(std::move(unit));
+}
+
+void RetainedUnits::settle_units(const PublishProgress& progress) {
+  while (auto unit = unsettled_units_.pop_below(progress.next_sequence)) add_unit(std::move(*unit), progress);
+}
+
 void RetainedUnits::add_unit(Unit unit, const PublishProgress& progress) {
+  if (unit.sequence < end_sequence_[unit.source]) return;
+  end_sequence_[unit.source] = unit.sequence + 1;
   const auto contains_unit = [&](const RejectedRange& range) {
     return range.source == unit.source && range.first_sequence <= unit.sequence &&
            unit.sequence < range.end_sequence;

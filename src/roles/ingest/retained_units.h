@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "client/unit_window.h"
 #include "protocol/peer/handover_messages.h"
 
 namespace tracksplit {
@@ -16,7 +17,11 @@ class RetainedUnits {
   static constexpr size_t max_unit_count = 1024;
   static constexpr size_t max_rejected_range_count = 64;
 
-  /// `progress` has settled `unit`. Call it in log order.
+  /// `unit` was in flight when its connection closed. The publisher does not resend it if the log has it.
+  void add_unsettled_unit(Unit unit);
+  /// Call it before add_unit for the units that `progress` has settled.
+  void settle_units(const PublishProgress& progress);
+  /// `progress` has settled `unit`. Call it in log order. A repeated unit is ignored.
   void add_unit(Unit unit, const PublishProgress& progress);
   /// Call it after add_unit for the units that `message` has settled.
   void apply_progress(const InputProgress& message);
@@ -27,6 +32,9 @@ class RetainedUnits {
  private:
   std::deque<Unit> units_;
   size_t payload_size_ = 0;
+  PerSource<uint64_t> end_sequence_;
+  UnitWindow unsettled_units_;
+  PerSource<uint64_t> unsettled_end_;
   std::vector<RejectedRange> rejected_;
 };
 

@@ -33,6 +33,21 @@ TEST(RetainedUnits, RejectedUnitsAreReplacedByTheirRange) {
   EXPECT_EQ(carried.rejected.size(), 1);
 }
 
+TEST(RetainedUnits, UnitsOfAClosedConnectionAreCarriedOnceAfterTheyAreAcknowledged) {
+  RetainedUnits retained;
+  for (const uint64_t sequence : {0, 1, 2, 3, 2, 3})
+    retained.add_unsettled_unit({.source = Source::audio, .sequence = sequence});
+  EXPECT_TRUE(retained.create_message(ChannelId{1}, 1).units.empty());
+  const PublishProgress progress{.next_sequence = {0, 3},
+                                 .rejected = {{Source::audio, RejectReason::late, 1, 2}}};
+  retained.settle_units(progress);
+  retained.add_unit({.source = Source::audio, .sequence = 2}, progress);
+  const CarriedUnits carried = retained.create_message(ChannelId{1}, 1);
+  ASSERT_EQ(carried.units.size(), 2);
+  EXPECT_EQ(carried.units.front().sequence, 0);
+  EXPECT_EQ(carried.units.back().sequence, 2);
+}
+
 TEST(RetainedUnits, DurationCountAndSizeAreBounded) {
   EXPECT_EQ(retain_packets(20, {}, RetainedUnits::max_duration / 5).units.size(), 6);
   EXPECT_EQ(retain_packets(2000, {}, 1ms).units.size(), RetainedUnits::max_unit_count);

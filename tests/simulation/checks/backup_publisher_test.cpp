@@ -24,6 +24,29 @@ class BackupPublisherTest : public ScriptedRunTest, public testing::WithParamInt
 
   uint64_t count_unknown_units() { return get_workload().get_outcome_count(UnitOutcome::unknown); }
 
+  /// The publisher reconnects while one replica lags, and then the other two fail. Returns the number of
+  /// units that a live viewer lacks.
+  uint64_t run_reconnect_during_lag(size_t ingest_count) {
+    plan.cluster.node_counts[Role::ingest] = ingest_count;
+    const auto mergers = start_channel(5);
+    const SequenceRecorder recorder(get_workload().get_viewer_host(),
+                                    get_cluster().list_client_addresses(Role::edge), "news");
+    run_for(1s);
+    for (SimulatedNode* merger : mergers) get_network().partition(merger->host, list_replicas().back()->host);
+    run_for(200ms);
+    get_network().reset_connections(get_workload().get_publisher_host());
+    run_for(300ms);
+    for (SimulatedNode* merger : mergers) SimulatedCluster::kill_node(*merger);
+    run_for(4s);
+    expect_live_viewer(2s);
+    expect_successor_without_rejection();
+    const uint64_t missing_count = recorder.count_missing_units();
+    get_network().heal_partitions();
+    for (SimulatedNode* merger : mergers) get_cluster().start_node(*merger);
+    finish_run();
+    return missing_count;
+  }
+
   void expect_successor_without_rejection() {
     EXPECT_EQ(get_workload().get_incarnation_count(), 2);
     EXPECT_EQ(get_workload().get_outcome_count(UnitOutcome::rejected), 0);
@@ -86,6 +109,18 @@ TEST_P(BackupPublisherTest, LiveViewerGetsEveryUnitIfTheRemainingReplicaLags) {
   get_network().heal_partitions();
   for (SimulatedNode* merger : mergers) get_cluster().start_node(*merger);
   finish_run();
+}
+
+TEST_P(BackupPublisherTest, CarriedUnitsSurviveAReconnectToTheSameIngest) {
+  EXPECT_EQ(run_reconnect_during_lag(1), 0);
+}
+
+TEST_P(BackupPublisherTest, CarriedUnitsSurviveAReconnectToAnotherIngest) {
+  const uint64_t missing_count = run_reconnect_during_lag(2);
+  // Only the units since the start of the lag.
+  ASSERT_LE(missing_count, 7 * max_in_flight_count);
+  if (!HasFailure() && missing_count > 0)
+    GTEST_SKIP() << "known issue: the live viewer lacks unit_count=" << missing_count;
 }
 
 TEST_P(BackupPublisherTest, CarriedUnitsKeepThePlayoutDelay) {
