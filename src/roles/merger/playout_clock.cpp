@@ -99,15 +99,17 @@ void PlayoutClock::infer_arrivals(const ReplicaLog& log, const InputState* last_
   missing_index_.reset();
   InputState later_input;
   Instant time = last_unit_time_;
+  Duration lag{};
   // Returns false if no earlier state is needed.
   const auto add_state = [&](InputState input) {
     const std::optional<SourceTime> timestamp = find_last_timestamp(input);
     if (!timestamp) return false;
-    Duration lag{};
     if (!inferred_arrivals_.empty()) {
-      time -= std::min(inferred_arrivals_.back().timestamp - *timestamp,
-                       compute_media_duration(input, later_input));
-      lag = compute_source_lag(input, later_input);
+      const Duration step = std::min(inferred_arrivals_.back().timestamp - *timestamp,
+                                     compute_media_duration(input, later_input));
+      time -= step;
+      // While the input stalls, the lagging source may have no unit between two checkpoints.
+      lag = std::max(compute_source_lag(input, later_input), lag - abs(step));
     }
     const Instant latest_time = std::min(time + lag, last_unit_time_);
     if (const auto observed_time = find_observed_arrival(*timestamp, now)) {

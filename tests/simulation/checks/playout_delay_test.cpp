@@ -1,5 +1,7 @@
 // Every run checks the minimum delay of each unit at each viewer (`early_release`).
 
+#include "adapters/stage/synthetic_work.h"
+#include "roles/coordinator/pipelines/builtin_pipelines.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {
@@ -59,6 +61,22 @@ TEST_P(PlayoutDelayTest, NewSessionAfterAPauseKeepsTheDelay) {
   get_workload().restart_publisher();
   run_for(delay + 8s);
   expect_live_viewer(12500ms);
+  finish_run();
+}
+
+TEST_P(PlayoutDelayTest, RestartedMergersCountLaggingVideoAcrossCheckpointsWithoutNewUnits) {
+  plan.workloads.front().source.send_lag.video = 300ms;
+  // The stages release bundles for two more checkpoints while no unit arrives.
+  const StageConfig slow = make_synthetic_stage_config({.delay = 2400ms});
+  const StageConfig fast = make_synthetic_stage_config({.delay = 20ms});
+  plan.cluster.policy.pipelines = {make_synthetic_pipeline({slow, fast, fast, fast})};
+  start_broadcast();
+  get_network().isolate_host(get_workload().get_publisher_host());
+  run_for(2600ms);
+  get_network().heal_partitions();
+  run_for(2s);
+  for (SimulatedNode* merger : list_replicas()) restart_node(*merger);
+  restart_edge();
   finish_run();
 }
 
