@@ -5,5 +5,4 @@
 - **Cause:** An edge keeps a finished stream while it is requested. It rebuilt the set of stopped incarnations from the directory, which no longer had the entry.
 - **Fix:** An incarnation stays stopped for as long as the edge holds a stream of it.
 - **Cost:** None.
-- **Still open:** A show that was never stopped is served beyond its retention while it is requested, and `channel stop` no longer knows its name then.
 - **Test:** `HlsServerTest.StopOfAnEndedStreamOutlastsItsDirectoryEntry`, which was seen to fail without the fix.

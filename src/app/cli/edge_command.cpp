@@ -26,12 +26,14 @@ void run_edge(const EdgeFlags& flags) {
   if (!flags.http_listen_address.empty()) {
     http.emplace(
         loop,
-        ViewerHandlers{.on_internal_viewer =
-                           [&](auto connection) { edge->accept_internal_viewer(std::move(connection)); },
-                       .on_browser =
-                           [&](auto connection, auto request, const auto& refusal) {
-                             edge->accept_browser(std::move(connection), std::move(request), refusal);
-                           }},
+        ViewerHandlers{
+            .on_internal_viewer =
+                [&](auto connection) { edge->accept_internal_viewer(std::move(connection)); },
+            .on_browser =
+                [&](auto connection, auto request, const auto& refusal) {
+                  edge->accept_browser(std::move(connection), std::move(request), refusal);
+                },
+            .is_retained = [&](ChannelId id) { return runner.get_directory().find_channel(id) != nullptr; }},
         HlsOptions{.listen_address = flags.http_listen_address,
                    .check_token = options.node.check_token,
                    .check_session_token = make_session_token_check(flags.node, runner.get_config()),

@@ -7,6 +7,11 @@
 #include "media/hls/http_worker.h"
 
 namespace tracksplit {
+namespace {
+
+constexpr Duration retention_check_interval = 1s;
+
+}  // namespace
 
 struct HlsServer::Impl {
   Impl(EventLoop& loop, ViewerHandlers viewer_handlers, HlsOptions server_options)
@@ -68,6 +73,8 @@ struct HlsServer::Impl {
   const HlsOptions options;
   EventLoop packaging_loop{LoopThread::get_loop_options()};
   StreamCatalog catalog;
+  PeriodicTimer retention_timer{edge_loop, retention_check_interval,
+                                [this] { catalog.mark_expired_entries(handlers.is_retained); }};
   std::vector<std::unique_ptr<HttpWorker>> workers;
   size_t accepted_count = 0;
   EventLoop accept_loop{LoopThread::get_loop_options()};

@@ -6,7 +6,7 @@
 
 namespace tracksplit {
 
-/// The edge's side of its HTTP port. Both run on the edge's loop.
+/// The edge's side of its HTTP port. All run on the edge's loop.
 struct ViewerHandlers {
   /// A viewer that needs no token, and expects a FeedDescription.
   std::function<void(std::unique_ptr<Connection>)> on_internal_viewer;
@@ -14,6 +14,8 @@ struct ViewerHandlers {
   /// A `refusal` is sent over the WebSocket, because a page cannot read the status of a failed handshake.
   std::function<void(std::unique_ptr<Connection>, WatchRequest, const std::optional<Error>& refusal)>
       on_browser;
+  /// Whether the directory still lists the incarnation, which it does until the retention has passed.
+  std::function<bool(ChannelId)> is_retained;
 };
 
 /// An edge's HTTP port: low-latency HLS, the player page and WebSocket handshakes. docs/integrating/hls.md

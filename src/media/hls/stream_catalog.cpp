@@ -39,9 +39,15 @@ std::shared_ptr<StreamCatalog::Entry> StreamCatalog::get_entry(const std::string
   return entry;
 }
 
+void StreamCatalog::mark_expired_entries(const std::function<bool(ChannelId)>& is_retained) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [name, entry] : entries_)
+    entry->is_expired = entry->is_finished && !is_retained(entry->incarnation);
+}
+
 void StreamCatalog::set_access_rules(AccessRules rules) {
   const std::lock_guard lock(mutex_);
-  // A stream that is still requested outlives its directory entry, which recorded the stop.
+  // A stream briefly outlives its directory entry, which recorded the stop.
   for (const auto& [name, entry] : entries_) {
     if (const ChannelId id = entry->incarnation;
         rules_ != nullptr && rules_->stopped_incarnations.contains(id))
@@ -113,9 +119,9 @@ void StreamCatalog::expire_entries() {
     }
     const bool has_failed = entry.has_failed && runtime_.now() - entry.start_time >= restart_interval;
     const bool is_unused = runtime_.now() - entry.last_request_time >= unused_stream_timeout;
-    // A failed stream has no connections, so any thread may destroy it.
-    item = has_failed || (!is_referenced && (is_duplicate || is_unused)) ? entries_.erase(item)
-                                                                         : std::next(item);
+    // A failed or finished stream has no connections, so any thread may destroy it.
+    const bool is_removed = has_failed || entry.is_expired || (!is_referenced && (is_duplicate || is_unused));
+    item = is_removed ? entries_.erase(item) : std::next(item);
   }
   lock.unlock();
   for (const std::shared_ptr<Entry>& entry : visited) entry->stream->advance_time(expiry_interval);

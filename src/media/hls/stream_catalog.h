@@ -7,7 +7,7 @@
 namespace tracksplit {
 
 /// The HLS streams of an edge, which its HTTP threads share. A channel is packaged from its first request
-/// until nobody has asked for it for a while. Thread-safe.
+/// until nobody has asked for it for a while, or its retention has passed. Thread-safe.
 class StreamCatalog {
  public:
   struct Entry {
@@ -22,6 +22,8 @@ class StreamCatalog {
     ChannelId requested_incarnation = ChannelId::none;
     /// It answers requests that name no incarnation.
     bool is_default = false;
+    /// The stream has finished, and its retention has passed.
+    bool is_expired = false;
     Instant start_time;
     Instant last_request_time;
   };
@@ -32,8 +34,11 @@ class StreamCatalog {
   StreamCatalog(Runtime& runtime, HlsStream::Connector connect, size_t max_stream_count,
                 ChangeHandler on_change);
 
-  /// Returns null at max_stream_count. An entry that has not failed stays current while it is referenced.
+  /// Returns null at max_stream_count. An entry that has not failed or expired stays current while it is
+  /// referenced.
   std::shared_ptr<Entry> get_entry(const std::string& channel_name, ChannelId incarnation, Instant now);
+  /// Schedules the removal of the finished streams for whose incarnation `is_retained` returns false.
+  void mark_expired_entries(const std::function<bool(ChannelId)>& is_retained);
   void set_access_rules(AccessRules rules);
   /// Null until they have been set.
   std::shared_ptr<const AccessRules> get_access_rules() const;

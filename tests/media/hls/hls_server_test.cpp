@@ -64,7 +64,7 @@ class HlsServerTest : public testing::Test {
   }
 
   void handle_request(Viewer& viewer, const WatchRequest& request) {
-    if (request.channel != "news")
+    if (request.channel != "news" || !is_retained)
       return viewer.connection->send(Error{ErrorCode::unknown_channel, "no channel"});
     Cursor cursor = request.cursor.value_or(Cursor{incarnation, latest_join_bundle});
     if (cursor.incarnation > incarnation)
@@ -92,6 +92,7 @@ class HlsServerTest : public testing::Test {
   BundleIndex first_retained_index = 0;
   ChannelId incarnation{7};
   MediaFormat format = MediaFormat::h264_aac;
+  bool is_retained = true;
   bool has_per_language_captions = false;
   std::vector<std::string> source_caption_outputs;
   std::optional<WatchRequest> browser_request;
@@ -100,7 +101,8 @@ class HlsServerTest : public testing::Test {
   HlsServer server{
       loop,
       {.on_internal_viewer = [this](auto connection) { accept_viewer(std::move(connection)); },
-       .on_browser = [this](auto, const WatchRequest& request, const auto&) { browser_request = request; }},
+       .on_browser = [this](auto, const WatchRequest& request, const auto&) { browser_request = request; },
+       .is_retained = [this](ChannelId) { return is_retained; }},
       {.check_token =
            [](std::string_view, std::string_view token) {
              return token == "bad" ? TokenVerdict{"invalid token"}
@@ -240,6 +242,21 @@ TEST_F(HlsServerTest, StopOfAnEndedStreamOutlastsItsDirectoryEntry) {
   server.set_access_rules({.stopped_incarnations = {incarnation}});
   server.set_access_rules({});
   EXPECT_THAT(fetch_url("/live/news/7/video/segment-6.m4s"), StartsWith("HTTP/1.1 410 "));
+}
+
+TEST_F(HlsServerTest, RequestsKeepNoEndedStreamBeyondItsRetention) {
+  const std::string segment_path = "/live/news/7/video/segment-6.m4s";
+  ASSERT_THAT(fetch_url("/live/news/7/video/playlist.m3u8"), StartsWith("HTTP/1.1 200 "));
+  const UniqueDescriptor reload = send_request("/live/news/7/video/playlist.m3u8?_HLS_msn=12");
+  for (Viewer& viewer : viewers) viewer.connection->send(WatchEnded{});
+  ASSERT_THAT(receive_response(reload), testing::EndsWith("#EXT-X-ENDLIST\n"));
+  std::string response = fetch_url(segment_path);
+  ASSERT_THAT(response, StartsWith("HTTP/1.1 200 "));
+  is_retained = false;
+  for (const Instant deadline = loop.now() + 60s;
+       response.starts_with("HTTP/1.1 200 ") && loop.now() < deadline;)
+    response = fetch_url(segment_path);
+  EXPECT_THAT(response.substr(0, response.find('\r')), StartsWith("HTTP/1.1 404 "));
 }
 
 TEST_F(HlsServerTest, BlockingReloadAndHintedPartWaitForThePart) {
