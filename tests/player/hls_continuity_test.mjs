@@ -34,8 +34,8 @@ function makePlaylist(url, live = true) {
 const OTHER_EDGE_URL = 'http://b/live/news/7/video-2/playlist.m3u8?session=2';
 
 for (const [name, savedTime, playlist, expectedPosition] of [
-  ['continues a stalled output where it stopped', 115.5, makePlaylist(OTHER_EDGE_URL), 15.5],
-  ['continues an ended output where it stopped', 110, makePlaylist(OTHER_EDGE_URL, false), 10],
+  ['continues a stalled output where it stopped', 115.5, makePlaylist(OTHER_EDGE_URL), 15.73],
+  ['continues an ended output where it stopped', 110, makePlaylist(OTHER_EDGE_URL, false), 10.23],
   ['starts live if the output has advanced', 110, makePlaylist(OTHER_EDGE_URL), 0],
   ['starts live in another incarnation', 115.5, makePlaylist(OTHER_EDGE_URL.replace('/7/', '/8/')), 0],
   ['starts live in another cluster', 5000, makePlaylist(OTHER_EDGE_URL), 0],
@@ -46,8 +46,19 @@ for (const [name, savedTime, playlist, expectedPosition] of [
     position.savePosition({ playingDate: new Date(1000 * savedTime) }, { played: { length: 1 } }, previousPlaylist);
     // A source that has shown nothing does not move the position.
     position.savePosition({ playingDate: new Date(100_000) }, { played: { length: 0 } }, previousPlaylist);
-    const video = { currentTime: 0 };
+    const video = Object.assign(new EventTarget(), { currentTime: 0 });
     position.restorePosition({ liveSyncPosition: 15 }, video, playlist);
-    assert.equal(video.currentTime, expectedPosition);
+    assert.equal(video.currentTime.toFixed(3), expectedPosition.toFixed(3));
   });
 }
+
+test('a new source repeats its seek until the duration includes the position', () => {
+  const [position, playlist, video] = [new HlsPosition(), makePlaylist(OTHER_EDGE_URL), new EventTarget()];
+  position.savePosition({ playingDate: new Date(115_950) }, { played: { length: 1 } }, playlist);
+  position.restorePosition({ liveSyncPosition: 15 }, video, playlist);
+  const changeDuration = (currentTime, duration) => {
+    Object.assign(video, { currentTime, duration }).dispatchEvent(new Event('durationchange'));
+    return video.currentTime.toFixed(2);
+  };
+  assert.deepEqual([changeDuration(16, 16), changeDuration(16, 17), changeDuration(10, 18)], ['16.00', '16.18', '10.00']);
+});

@@ -1,6 +1,12 @@
 // Keeps HLS playback from going back in time while a channel's output stalls.
 
+import { MIN_SEEK_DISTANCE_S } from './source.js';
+
 /** @import { default as Hls, LevelDetails } from 'hls.js' */
+
+// A fragment's `start` is its decode time until hls.js has loaded video. Its pictures are presented this much later.
+const REORDER_DELAY_S = 0.15;
+const POSITION_ROUNDING_S = 0.001;
 
 /** The same at every edge, and for every rendition. @param {LevelDetails} playlist */
 function getIncarnationPath({ url }) {
@@ -36,13 +42,20 @@ export class HlsPosition {
   /**
    * Starts at the saved position if hls.js would start before it.
    * @param {Hls} hls @param {HTMLVideoElement} video @param {LevelDetails} playlist The first one of `hls`.
+   * @param {AbortSignal} [signal] Ends the repetition of the seek.
    */
-  restorePosition({ liveSyncPosition }, video, playlist) {
+  restorePosition({ liveSyncPosition }, video, playlist, signal) {
     const fragment = playlist.fragments.at(-1);
     if (!fragment?.programDateTime || getIncarnationPath(playlist) !== this.#incarnationPath) return;
-    const position = fragment.start + (this.#dateMs - fragment.programDateTime) / 1000;
+    const position = fragment.start + REORDER_DELAY_S + (this.#dateMs - fragment.programDateTime) / 1000 + MIN_SEEK_DISTANCE_S;
     const defaultPosition = (playlist.live && liveSyncPosition) || 0;
     // A position far beyond the end is of another cluster's incarnation with the same number.
-    if (position > defaultPosition && position < playlist.edge + playlist.targetduration) video.currentTime = position;
+    if (position <= defaultPosition || position >= playlist.edge + playlist.targetduration) return;
+    video.currentTime = position;
+    // The element limits a seek to its duration, which lacks the reorder delay until the last part has been appended.
+    video.addEventListener('durationchange', function repeatSeek() {
+      if (video.currentTime < Math.min(position, video.duration) - POSITION_ROUNDING_S) video.currentTime = position;
+      if (video.duration >= position) video.removeEventListener('durationchange', repeatSeek);
+    }, { signal });
   }
 }

@@ -221,7 +221,7 @@ export class HlsSource {
       this.#playlists.video = details;
       if (!details.live) this.#pollForStream(hls.levels.map(({ uri }) => uri));
     });
-    hls.once(Events.LEVEL_UPDATED, (_, { details }) => this.#position.restorePosition(hls, this.#video, details));
+    hls.once(Events.LEVEL_UPDATED, (_, { details }) => this.#position.restorePosition(hls, this.#video, details, this.#loading.signal));
     hls.on(Events.FRAG_PARSED, (_, data) =>
       keepSegmentPartial(data, this.#playlists[data.frag.type === 'audio' ? 'audio' : 'video']));
     this.#replays.interceptAppends(hls, HlsClass, this.#video, () => this.#replayGate.checkPosition());
