@@ -6,3 +6,4 @@
 - **Fix:** Only a player that has a source resets the element.
 - **Cost:** None.
 - **Test:** `tests/player/tracksplit_player_test.mjs`.
+  `player.BROWSER.second_destroy` repeats the steps in Chromium and Firefox.

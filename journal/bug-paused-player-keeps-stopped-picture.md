@@ -8,3 +8,4 @@
 - **Incomplete at first:** The edge checks the token first, so an expired or revoked one hid the stop. Another tester, also a model, found that. Now a refused token also ends the pause and discards the picture,
   even without a stop; such a viewer could not have resumed anyway. The test's two token cases were seen to fail without this.
 - **Test:** "a paused player discards its picture" in `tests/player/tracksplit_player_test.mjs`.
+  `player.BROWSER.paused_picture` repeats the steps in Chromium and Firefox.

@@ -8,3 +8,4 @@
 - **Fix:** An outage lasts as long as its backlog keeps shrinking. A hold of 250 ms is the state `buffering`.
 - **Cost:** None.
 - **Test:** `delay_controller_test.mjs` and `playback_steering_test.mjs` in `tests/player`.
+  `player.BROWSER.suspended_encoder` repeats the steps in Chromium and Firefox.

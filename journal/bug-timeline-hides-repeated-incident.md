@@ -6,3 +6,4 @@
 - **Fix:** An event never joins a row below an earlier event of its channel.
 - **Cost:** Channels that flap take more rows.
 - **Test:** `tests/operations/event_groups_test.mjs`, with 500 channels and a full log.
+  `operations.dashboard_timeline` shows the same in Chromium.

@@ -6,3 +6,4 @@
 - **Fix:** While it waits, the player reports `reconnecting` only once every known edge has failed.
 - **Cost:** A waiting player notices a total outage 1 to 2 s later for each edge.
 - **Test:** "waits for a show while one edge is dead" in `tests/player/stream_client_test.mjs`.
+  `player.BROWSER.dead_edge` repeats the steps in Chromium and Firefox.

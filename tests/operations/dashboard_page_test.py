@@ -51,7 +51,7 @@ def select_events(events: list[dict[str, str]], query: str) -> dict[str, Any]:
     return {"events": events[first:end], "next_cursor": str(end), "has_more": end < len(events)}
 
 
-class DashboardPageTest(DashboardTestCase):
+class MockApiTestCase(DashboardTestCase):
     def setUp(self) -> None:
         responses = make_responses()
         self.cluster = responses["/v1/cluster"]
@@ -95,6 +95,8 @@ class DashboardPageTest(DashboardTestCase):
         self.cluster["gauges"]["cluster_viewer_count"] += 1
         self.wait_for_text("#summary", f"{self.cluster['gauges']['cluster_viewer_count']} viewers")
 
+
+class DashboardPageTest(MockApiTestCase):
     def test_each_condition_has_its_colour(self) -> None:
         expected = dict.fromkeys(CONDITIONS, "muted") | dict.fromkeys([*PROBLEMS, LONG_NAME], "bad") | {
             "lagging": "warning", "under_replicated": "warning", "healthy": "good", "playing_out": "good"}

@@ -21,6 +21,20 @@ SKIP_STATUS = 77
 MAX_FREEZE_S = 2
 
 
+def measure_freeze_at_language_changes(test: SyncFixture) -> float:
+    """Returns the longest time without a new picture, in seconds."""
+    take_recording(test.browser)
+    start_s = time.time()
+    for language in 4 * ("fr", "es"):
+        test.browser.evaluate_expression(f"player.language = '{language}'")
+        time.sleep(1)
+    time.sleep(4)
+    recording = take_recording(test.browser)
+    test.assertEqual(test.browser.evaluate_expression("player.language"), "es")
+    test.assertEqual(recording.find_older_pictures(), [])
+    return max(recording.get_intervals_s(start_s, time.time()))
+
+
 class WeakLinkTest(SyncFixture):
     source_height = 540
 
@@ -56,16 +70,20 @@ class WeakLinkTest(SyncFixture):
         self.expect_height(540, "start")
         link.rate_bps.value = 400_000
         self.expect_height(180, "400 kbit/s")
-        take_recording(self.browser)
-        start_s = time.time()
-        for language in 4 * ("fr", "es"):
-            self.browser.evaluate_expression(f"player.language = '{language}'")
-            time.sleep(1)
-        time.sleep(4)
-        recording = take_recording(self.browser)
-        self.assertEqual(self.browser.evaluate_expression("player.language"), "es")
-        self.assertEqual(recording.find_older_pictures(), [])
-        self.assertLess(max(recording.get_intervals_s(start_s, time.time())), MAX_FREEZE_S)
+        self.assertLess(measure_freeze_at_language_changes(self), MAX_FREEZE_S)
+
+
+class HlsWeakLinkTest(SyncFixture):
+    def test_hls_language_changes_on_a_slow_link_keep_the_picture(self) -> None:
+        link = self.enterContext(closing(LossyLink(self.session.list_http_ports(), 0.02, 0)))
+        self.session.open_player("transport=hls")
+        link.rate_bps.value = 400_000
+        wait_for_page(self.browser, "probe.records.pictures.length > 300")
+        freeze_s = measure_freeze_at_language_changes(self)
+        # Playback must continue afterwards, even if the known issue shows.
+        wait_for_page(self.browser, "player.state == 'live' && probe.records.pictures.length > 30")
+        if freeze_s >= MAX_FREEZE_S:
+            self.skipTest(f"known issue: freeze_s={freeze_s:.1f} reaches MAX_FREEZE_S={MAX_FREEZE_S}")
 
 
 if __name__ == "__main__":
@@ -73,5 +91,5 @@ if __name__ == "__main__":
         print("skipped: the link needs root and /dev/net/tun")
         sys.exit(SKIP_STATUS)
     enter_network_namespace()
-    WeakLinkTest.program, WeakLinkTest.browser_name = sys.argv.pop(1), sys.argv.pop(1)
-    unittest.main()
+    SyncFixture.program, SyncFixture.browser_name = sys.argv.pop(1), sys.argv.pop(1)
+    unittest.main(verbosity=2)

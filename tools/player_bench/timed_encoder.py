@@ -83,6 +83,9 @@ class TimedEncoder:
         start = 2 * index * SAMPLES_PER_CHUNK % len(AUDIO_PERIOD)
         return (2 * AUDIO_PERIOD)[start:start + 2 * SAMPLES_PER_CHUNK]
 
+    def send_signal(self, signal_number: int) -> None:
+        self._process.send_signal(signal_number)
+
     def end_show(self) -> None:
         self._process.terminate()
 

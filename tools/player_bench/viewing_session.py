@@ -43,12 +43,15 @@ class ViewingSession:
     def issue_token(self, scope: str, *flags: str) -> str:
         return subprocess.check_output([*self._token_command, scope, CHANNEL, *flags], text=True).strip()
 
-    def start_encoder(self, ingest: str = "ingest-0", height: int = 720,
-                      protocol: str = "rtmp") -> TimedEncoder:
+    def make_publish_url(self, ingest: str = "ingest-0", protocol: str = "rtmp") -> str:
         claims, _, signature = self._publish_token.rpartition(".")
         path = {"rtmp": f"/live/{CHANNEL}?token={self._publish_token}",
                 "srt": f"?streamid={CHANNEL}?token={claims}&passphrase={signature}"}[protocol]
-        url = f"{protocol}://{self.cluster.get_addresses(protocol)[ingest]}{path}"
+        return f"{protocol}://{self.cluster.get_addresses(protocol)[ingest]}{path}"
+
+    def start_encoder(self, ingest: str = "ingest-0", height: int = 720,
+                      protocol: str = "rtmp") -> TimedEncoder:
+        url = self.make_publish_url(ingest, protocol)
         return self._stack.enter_context(closing(TimedEncoder(url, height * 16 // 9, height)))
 
     def open_page(self, query: str = "", token: str = "") -> None:
