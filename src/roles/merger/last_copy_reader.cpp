@@ -77,8 +77,10 @@ bool LastCopyReader::publish(const ChannelEntry& entry) {
   salvage_->is_provisional = entry.state == ChannelState::live && is_last_copy_provisional(entry);
   const EndRelease end{entry.is_interrupted && !has_stream_end_};
   const bool lacks_units = lacks_acknowledged_units(entry, last_timestamps_);
-  const bool has_committed_end =
-      end_entry_.index != LogIndex{} && end_entry_.index <= log_.get_commit_index();
+  // A later leader may have replaced the end that was read, with the units that `last_timestamps_` lacks.
+  const bool has_committed_end = end_entry_.index != LogIndex{} &&
+                                 end_entry_.index <= log_.get_commit_index() &&
+                                 log_.get_entry_term(end_entry_.index) == end_entry_.term;
   outputs_.set_truncated(
       (lacks_units && (entry.has_lost_majority || has_committed_end)) ||
       ((has_damage_ || is_partial_copy(entry, last_entry_.term, last_entry_.index)) && !has_stream_end_));

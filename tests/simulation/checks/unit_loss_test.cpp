@@ -103,6 +103,33 @@ TEST_F(UnitLossTest, IncompleteLastCopyEndsWithAnErrorIfTheIngestFailsToo) {
   expect_error_after_surviving_units();
 }
 
+TEST_F(UnitLossTest, LastCopyWhoseEndALaterLeaderReplacesReportsNoLoss) {
+  plan.cluster.node_counts[Role::merger] = 6;
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  const Recording& pinned = add_viewer({first_incarnation, 0}, true);
+  for (const size_t index : {1, 2}) get_network().partition(replicas[0]->host, replicas[index]->host);
+  replicas[0]->host.pause();
+  run_for(1s);
+  for (const size_t index : {1, 2}) replicas[index]->host.pause();
+  run_for(4s);
+  ASSERT_EQ(get_workload().get_incarnation_count(), 2);
+  // The former leader appends an end to its shorter log, which becomes the last copy.
+  replicas[0]->host.resume();
+  run_for(3s);
+  const Directory& directory = *get_cluster().list_nodes(Role::ingest).front()->process->directory;
+  ASSERT_NE(directory.find_channel(first_incarnation)->last_copy, NodeId::none);
+
+  for (SimulatedNode* coordinator : get_cluster().list_nodes(Role::coordinator)) coordinator->host.pause();
+  get_network().heal_partitions();
+  for (const size_t index : {1, 2}) replicas[index]->host.resume();
+  run_for(3s);
+  for (SimulatedNode* coordinator : get_cluster().list_nodes(Role::coordinator)) coordinator->host.resume();
+  run_for(3s);
+  EXPECT_TRUE(pinned.is_finished);
+  EXPECT_EQ(pinned.error.value_or(Error{}).message, "");
+  finish_run();
+}
+
 TEST_F(UnitLossTest, LogOfTwoRolledBackDisksEndsWithAnError) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
   const std::array earlier_data{replicas[0]->data, replicas[1]->data};
