@@ -7,5 +7,7 @@
   the picture with a playback rate of 0, for which the element fires no `waiting` event.
 - **Fix:** An outage lasts as long as its backlog keeps shrinking. A hold of 250 ms is the state `buffering`.
 - **Cost:** None.
+- **Incomplete at first:** On a busy machine the backlog first stays or grows, and the browser test then found the player 3 to 5 s behind. A backlog of over 2 s now belongs to the outage
+  even while it does not shrink. The new case in `delay_controller_test.mjs` was seen to fail without that.
 - **Test:** `delay_controller_test.mjs` and `playback_steering_test.mjs` in `tests/player`.
   `player.BROWSER.suspended_encoder` repeats the steps in Chromium and Firefox.

@@ -38,6 +38,15 @@ for (const speed of [1.5, 2, 4]) {
   });
 }
 
+test('the buffer ignores a single outage whose backlog grows for 6 s before it shrinks', () => {
+  const controller = new DelayController('default');
+  for (let time = 0; time < 30; time += FRAME_DURATION_S) {
+    const arrivalTime = time < 11 ? 11 + 1.05 * (time - 5) : 17.3 + (time - 11) / 3;
+    controller.addArrival(time < 5 ? time : Math.max(time, arrivalTime), time);
+  }
+  assert.ok(Math.abs(30 - controller.getTargetPosition(30) - steadyBuffer) < 0.001);
+});
+
 test('the buffer covers repeated outages at either setting', () => {
   assert.ok(simulateStream({ delay: 'lowest', duration: 10 }).buffer < steadyBuffer / 2);
   for (const delay of ['default', 'lowest']) {

@@ -18,6 +18,8 @@ const BASELINE_INTERVAL_COUNT = 5;
 const JITTER_FACTOR = 1.25;
 // Less than a frame's duration, by which each bundle of a backlog undercuts the one before.
 const BACKLOG_STEP_S = 0.01;
+// A larger backlog belongs to one outage even while it does not shrink.
+const LARGE_BACKLOG_S = 2;
 const MAX_ERROR_S = 0.02;
 const SEEK_ERROR_S = 0.8;
 // A slow link delivers its first backlog while playback runs, and the rate would need over 8 s to remove this much.
@@ -80,9 +82,11 @@ export class DelayController {
     const peaks = this.#intervals.map(({ max }) => max - baseline);
     const outageIndex = peaks.indexOf(Math.max(...peaks));
     // It lasts until its backlog has arrived, which may take many intervals.
-    let lastIndex = outageIndex + 1;
-    while (peaks[lastIndex + 1] < peaks[lastIndex] && this.#intervals[lastIndex].min - baseline > MIN_RESERVE_S) ++lastIndex;
-    const jitter = Math.max(0, ...peaks.filter((_, index) => index < outageIndex - 1 || index > lastIndex));
+    const backlogs = this.#intervals.map(({ min }) => min - baseline);
+    let [firstIndex, lastIndex] = [outageIndex - 1, outageIndex + 1];
+    while (backlogs[firstIndex] > LARGE_BACKLOG_S) --firstIndex;
+    while (backlogs[lastIndex] > (peaks[lastIndex + 1] < peaks[lastIndex] ? MIN_RESERVE_S : LARGE_BACKLOG_S)) ++lastIndex;
+    const jitter = Math.max(0, ...peaks.filter((_, index) => index < firstIndex || index > lastIndex));
     const reserve = Math.max(MIN_RESERVE_S + JITTER_FACTOR * Math.max(jitter - MIN_RESERVE_S, 0), this.#retransmissionTime);
     return now - baseline - Math.max(Math.min(this.stallLevel + reserve, MAX_BUFFER_S), MIN_BUFFERS_S[this.#delay]);
   }
