@@ -100,6 +100,9 @@ void PublisherConnection::handle_message(PublishRequest&& request) {
     return close_with_error(*error);
   }
   request_ = std::move(request);
+  // Its request could start a new incarnation before the view shows that the awaited one has been ended.
+  if (awaited_incarnation_ != ChannelId::none && !is_resuming() && context_.directory.get_nodes().empty())
+    return close_with_error({.code = ErrorCode::unavailable, .message = "this ingest has no directory yet"});
   if (is_awaited_broadcast_ended()) return close_with_error(make_operator_end_error());
   validator_ = UnitValidator(request_.channel.rates);
   rates_.set_reserved_rates(request_.channel.rates);
