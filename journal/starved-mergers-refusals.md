@@ -8,7 +8,7 @@ were refused, yet the first four channels stalled and three were suspended. Its 
 become more expensive, and the scenario's premise, that the quota carries four channels, did not hold in those runs. What slowed that host is unknown.
 
 **Change.** Running the scenario alone did not help. `simulation.starved_mergers` and `simulation.starved_ingests` now run the unchanged scenario files with eight seeds each, where CPU costs are fixed, and
-accept no violation. The first failed every seed until [admission kept a share of the CPU time](bug-cpu-share-in-admission.md).
+accept no violation. The first failed every seed until [admission took smaller steps on busy nodes](bug-cpu-share-in-admission.md).
 The real runs stay in CTest, unchanged, as expected failures of the known issue about a loss of CPU time. They still fail for a crash, a lost or wrong unit, or too few refusals.
 
 A reviewer (a model) found that the simulated publishers retried a refusal of the first four channels; that is now a violation. The real runs remain weaker than before: no overload violation fails them.

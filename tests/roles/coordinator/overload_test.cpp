@@ -143,22 +143,6 @@ TEST_F(OverloadTest, IntermittentOverloadRefusesStartsInsteadOfQueueingThemIndef
   EXPECT_GT(get_status()["counters"]["refused_channel_count"], 90);
 }
 
-TEST_F(OverloadTest, StarvedNodeRefusesChannelsBeforeItsEventsWait) {
-  start_cluster(3);
-  ASSERT_TRUE(open_channels(30).empty());
-  ingest_->load.item_count = 30;
-  for (TestNode* node : {ingest_, mergers_[0]}) {
-    node->load.is_starved = true;
-    simulation_.run_for(2 * load_report_interval);
-    const OpenResult result = open_channel(make_request("late"));
-    ASSERT_TRUE(std::holds_alternative<Error>(result));
-    EXPECT_THAT(std::get<Error>(result).message, HasSubstr("CPU"));
-    node->load.is_starved = false;
-    simulation_.run_for(3s);
-  }
-  start_channel("late");
-}
-
 TEST(LoadSignalTest, BusyNodeGrowsInSmallerSteps) {
   for (const auto& [pressure, expected_count] : {std::pair(0.25F, 40), {0.375F, 20}, {0.75F, 10}}) {
     LoadSignal signal;

@@ -113,17 +113,14 @@ std::optional<Error> check_processor_capacity(const ClusterState& state, const C
 
 std::optional<Error> check_ingest_capacity(const ClusterState& state, NodeId ingest) {
   const NodeEntry* node = state.get_view().find_node(ingest);
-  if (node == nullptr ||
-      !(state.is_overloaded(ingest) || state.get_status(ingest).signal.is_cpu_share_exhausted()))
-    return std::nullopt;
+  if (node == nullptr || !state.is_overloaded(ingest)) return std::nullopt;
   if (const NodeEntry* spare = find_spare_ingest(state)) {
     return Error{.code = ErrorCode::unavailable,
                  .message = "this ingest is overloaded",
                  .redirect = spare->client_address};
   }
   return make_capacity_refusal(
-      state.is_overloaded(ingest) ? "ingest CPU (measured queueing delay)"
-                                  : "ingest CPU (measured utilization)",
+      "ingest CPU (measured queueing delay)",
       fmt::format("ingest {:?} is overloaded, and no other has capacity", node->name));
 }
 

@@ -34,7 +34,7 @@ const char* find_exhausted_share(const ClusterState& state, const NodeEntry& mer
   if (status.signal.is_disk_bandwidth_confirmed() &&
       needed_kbps > compute_admitted_kbps(status.signal.get_disk_throughput().bandwidth_kbps))
     return "merger disk bandwidth";
-  return status.signal.is_cpu_share_exhausted() ? "merger CPU (measured utilization)" : nullptr;
+  return nullptr;
 }
 
 int64_t compute_excess_disk_percent(const NodeStatus& merger) {

@@ -1,13 +1,13 @@
 #pragma once
 
-// New channels and optional moves get only a share of a merger's bandwidth and CPU time. The rest is for
-// repairs, successors and backlogs.
+// New channels and optional moves get only a share of a merger's bandwidth. The rest is for repairs,
+// successors and backlogs.
 
 #include "roles/coordinator/cluster_state.h"
 
 namespace tracksplit {
 
-/// Returns the name of the resource whose share `merger` would exceed with a replica of `demand`, or null.
+/// Returns the name of the bandwidth whose share `merger` would exceed with a replica of `demand`, or null.
 const char* find_exhausted_share(const ClusterState& state, const NodeEntry& merger,
                                  const ReplicaDemand& demand);
 

@@ -74,9 +74,6 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
   // An overloaded node reports less often. One pause must still not count as a lasting overload.
   const auto interval_count = std::clamp<int64_t>(interval / load_report_interval, 1, 3);
   cpu_.add_level(classify_cpu(role, load, max_delay), interval_count);
-  const bool exceeds_cpu_share =
-      load.is_starved && !is_processor(role) && channel_count >= min_initial_start_count;
-  cpu_share_.add_level(exceeds_cpu_share ? overloaded : low, interval_count);
   disk_.add_level(classify_disk(load.disk, sync_delay, channel_count), interval_count);
   const int64_t loaded_count = is_disk_loaded(load.disk.throughput) ? interval_count : -interval_count;
   disk_loaded_time_ =
@@ -88,8 +85,7 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
     is_severely_overloaded_ |= resource->get_level() == severe && resource->get_confirmed_level() >= high;
 
   // Starts that have waited bring seconds of backlog, and several at once would get live channels suspended.
-  const bool is_often_overloaded = cpu_.is_often_overloaded() || cpu_share_.is_often_overloaded();
-  max_window_ = get_level() >= overloaded || exceeds_cpu_share ? 0 : is_often_overloaded ? 1 : INT64_MAX;
+  max_window_ = get_level() >= overloaded ? 0 : cpu_.is_often_overloaded() ? 1 : INT64_MAX;
   // The pressure of a processor comes in bursts, and its reservations already limit its channels.
   if (is_processor(role)) max_window_ = INT64_MAX;
   initial_start_count_ =

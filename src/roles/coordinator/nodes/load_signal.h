@@ -63,9 +63,7 @@ class LoadSignal {
   void count_start() { ++start_counts_.front(); }
   /// A start has waited for the node for `duration`. Its backlog grows, so it must not wait indefinitely.
   void record_start_delay(Duration duration) {
-    if (duration < overload_window) return;
-    cpu_.confirm_overload();
-    cpu_share_.confirm_overload();
+    if (duration >= overload_window) cpu_.confirm_overload();
   }
 
   const ResourceLoad& get_cpu() const { return cpu_; }
@@ -73,8 +71,6 @@ class LoadSignal {
   LoadLevel get_level() const { return std::max(cpu_.get_level(), disk_.get_level()); }
   bool is_overloaded() const { return cpu_.is_overloaded() || disk_.is_overloaded(); }
   bool was_recently_high() const { return cpu_.was_recently_high() || disk_.was_recently_high(); }
-  /// A starved loop is busy for two thirds of its time. The rest is for repairs, successors and bursts.
-  bool is_cpu_share_exhausted() const { return cpu_share_.is_overloaded(); }
   /// The node's channels would be late before its overload has lasted for 3 s.
   bool is_severely_overloaded() const { return is_severely_overloaded_; }
   /// The latest estimate. It outlasts a few reports without one, which would admit all waiting starts.
@@ -91,8 +87,6 @@ class LoadSignal {
  private:
   ResourceLoad cpu_;
   ResourceLoad disk_;
-  /// Unlike `cpu_`, it moves no work.
-  ResourceLoad cpu_share_;
   bool is_severely_overloaded_ = false;
   DiskThroughput disk_throughput_;
   Duration disk_loaded_time_{};
