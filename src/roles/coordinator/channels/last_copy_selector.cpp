@@ -27,7 +27,8 @@ void LastCopySelector::handle_report(NodeId merger, const ChannelReport& report)
   Copy& copy = copies_[{report.channel, merger}];
   const Instant cut_off_time =
       state_.get_status(merger).load.is_cut_off ? std::min(copy.cut_off_time, state_.now()) : Instant::max();
-  const bool is_unchanged = copy.report == *report.orphan && copy.placement_version == report.settled_placement_version;
+  const bool is_unchanged =
+      copy.report == *report.orphan && copy.placement_version == report.settled_placement_version;
   copy = {*report.orphan, report.settled_placement_version, state_.now(), cut_off_time,
           is_unchanged ? std::min(copy.change_time, state_.now()) : state_.now()};
   check_channel(*state_.get_view().find_channel(report.channel));
