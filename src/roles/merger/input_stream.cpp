@@ -334,10 +334,8 @@ void InputStream::log_timestamp_offset(const Unit& first_unit) {
     const bool is_latest = input_.session_id == timeline_.session_id && is_session_confirmed();
     offset = is_latest ? timeline_.timestamp_offset : *timeline_.floor - first_unit.timestamp;
   }
-  const Duration spacing =
-      choose_session_spacing(state_.get_config(), publisher_->arrival_times.front() - last_unit_time_);
   append_(TimestampOffsetRecord{
-      choose_timestamp_offset(input_, first_unit, offset, runtime_.now() - last_unit_time_, spacing)});
+      choose_timestamp_offset(input_, first_unit, offset, runtime_.now() - last_unit_time_)});
 }
 
 bool InputStream::log_takeover_offset() {

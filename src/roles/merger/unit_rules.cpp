@@ -5,6 +5,8 @@
 namespace tracksplit {
 namespace {
 
+/// Allows the new session's other source to start a little earlier than its first unit.
+constexpr Duration session_spacing = 100ms;
 /// A new session whose clock is further ahead of the real time would freeze the output for that long.
 constexpr Duration max_session_lead = 500ms;
 
@@ -31,20 +33,12 @@ bool follows_suspension(const InputState& input, const Unit& unit) {
 
 }  // namespace
 
-// Without the gap, the previous session's last captions would appear over the new session's pictures.
-Duration choose_session_spacing(const ChannelConfig& config, Duration outage_duration) {
-  const bool has_captions = std::ranges::any_of(
-      config.outputs, [](const OutputConfig& output) { return output.caption_track.has_value(); });
-  return has_captions && outage_duration >= caption_session_spacing ? caption_session_spacing
-                                                                    : min_session_spacing;
-}
-
 Duration choose_timestamp_offset(const InputState& input, const Unit& first_unit, Duration requested_offset,
-                                 Duration idle_time, Duration session_spacing) {
+                                 Duration idle_time) {
   const std::optional<SourceTime> end = find_timeline_end(input);
   if (!end) return requested_offset;
   const SourceTime continued = first_unit.timestamp + input.timestamp_offset;
-  if (!is_late(input.sources[first_unit.source], continued) && continued >= *end - min_session_spacing &&
+  if (!is_late(input.sources[first_unit.source], continued) && continued >= *end - session_spacing &&
       continued <= *end + std::min(idle_time + max_session_lead, max_timestamp_step)) {
     return input.timestamp_offset;
   }

@@ -13,20 +13,11 @@ inline constexpr size_t max_bundle_audio_size = 2 * max_payload_size;
 /// A timestamp further ahead of the channel than this, plus the real time without input, is a jump.
 inline constexpr Duration max_timestamp_step = 10s;
 
-/// Allows the new session's other source to start a little earlier than its first unit.
-inline constexpr Duration min_session_spacing = 100ms;
-/// Exceeds the 3 s for which players show a caption, and after which the caption stage discards its lines.
-inline constexpr Duration caption_session_spacing = 3200ms;
-
-/// Returns the gap in the timeline before a session with another clock, whose first unit reached its ingest
-/// `outage_duration` after the channel's last one.
-Duration choose_session_spacing(const ChannelConfig& config, Duration outage_duration);
-
 /// Returns the offset for a session that starts with `first_unit`. It keeps the timeline increasing and
 /// without a jump when an encoder restarts; `requested_offset` applies if the channel has no unit yet.
 /// `idle_time` is the real time since the channel's last unit.
 Duration choose_timestamp_offset(const InputState& input, const Unit& first_unit, Duration requested_offset,
-                                 Duration idle_time, Duration session_spacing = min_session_spacing);
+                                 Duration idle_time);
 
 /// `unit` has the session's offset applied. `tolerated_step` is how far it may be ahead of the channel.
 std::optional<RejectReason> find_reject_reason(const InputState& input, const Unit& unit,

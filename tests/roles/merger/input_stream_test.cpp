@@ -120,34 +120,6 @@ TEST_F(InputStreamTest, NoTimestampPassesTheLimitInTheDirectory) {
   EXPECT_TRUE(send_packet(jump + 60ms));
 }
 
-/// Session 1 has sent one frame, and session 2 restarts the timestamps at zero.
-class RestartedEncoderTest : public InputStreamTest {
- protected:
-  /// Returns the gap in the timeline. The second frame has waited in its ingest for `age`.
-  Duration measure_gap(Duration idle_time, Duration age = {}) {
-    send_frame(1, 0s);
-    const SourceTime end = log.state.get_input().sources.video.get_end_time();
-    input.close_all(link);
-    tick_for(idle_time);
-    send_frame(2, age);
-    return log.state.get_input().sources.video.last_timestamp.value() - end;
-  }
-
- private:
-  void send_frame(uint64_t session_id, Duration age) {
-    input.handle_message(link, OpenInput{.session = {.id = session_id}});
-    input.handle_message(
-        link, InputUnit{.unit = {.flags = unit_flags::keyframe, .duration_us = 40'000}, .age = age});
-    input.admit_units();
-  }
-};
-
-TEST_F(RestartedEncoderTest, LongOutageLeavesAGapThatOutlastsACaption) { EXPECT_EQ(measure_gap(7s), 3200ms); }
-
-TEST_F(RestartedEncoderTest, ShortOutageIsClosed) { EXPECT_EQ(measure_gap(3s), 100ms); }
-
-TEST_F(RestartedEncoderTest, TimeInTheIngestIsNoOutage) { EXPECT_EQ(measure_gap(7s, 6s), 100ms); }
-
 /// A stream whose leader can be replaced.
 class PausedInputTest : public testing::Test {
  protected:

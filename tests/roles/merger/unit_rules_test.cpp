@@ -48,11 +48,6 @@ TEST(UnitRules, OffsetRemovesAStepThatExceedsTheTimeWithoutUnits) {
   EXPECT_EQ(choose_timestamp_offset(make_running_input(), make_frame(108s), 0s, 600ms), -7860ms);
 }
 
-TEST(UnitRules, OnlyAChannelWithCaptionsKeepsAGapAfterAnOutage) {
-  EXPECT_EQ(choose_session_spacing({.outputs = {{"es"}, {"fr", 1, 2}}}, 7s), caption_session_spacing);
-  EXPECT_EQ(choose_session_spacing({.outputs = {{"es"}}}, 7s), min_session_spacing);
-}
-
 TEST(BacklogPacer, AdmitsInRealTimeWhileCostlyStagesAreBehind) {
   for (const auto& [undecided_count, expected_count] : {std::pair(2, 885), std::pair(20, 262)}) {
     BacklogPacer pacer({.request = {.rates = {.video = {40ms}}}, .tracks = {{.cost_microcores = 200'000}}},
