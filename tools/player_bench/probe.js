@@ -1,13 +1,16 @@
 // Evaluated in the player's page. Records what the video element shows, plays and is given, for recording.py.
 {
   const BAR_COUNT = 16;
+  // The bars fill the top tenth of a picture, so the first of these rows lies inside them.
+  const ROW_COUNT = 20;
   const video = document.querySelector('video');
-  const canvas = new OffscreenCanvas(BAR_COUNT, 1).getContext('2d', { willReadFrequently: true });
+  const canvas = new OffscreenCanvas(BAR_COUNT, ROW_COUNT).getContext('2d', { willReadFrequently: true });
   canvas.imageSmoothingEnabled = false;
   const records = { pictures: [], clockSamples: [], beeps: [], appends: [] };
 
   const readFrameIndex = () => {
-    canvas.drawImage(video, 0, 4, video.videoWidth, 4, 0, 0, BAR_COUNT, 1);
+    // No source rectangle: at a change of size, Firefox's videoWidth can still be that of the previous picture.
+    canvas.drawImage(video, 0, 0, BAR_COUNT, ROW_COUNT);
     const { data } = canvas.getImageData(0, 0, BAR_COUNT, 1);
     let code = 0;
     for (let bar = 0; bar < BAR_COUNT; ++bar) code |= (data[4 * bar] > 128) << bar;
