@@ -6,6 +6,6 @@
 - **Fix:** the indexes after a salvage's last bundle were unused. A longer log now puts its further units there, paired among themselves, so plain viewers get them too. An edge subscribes again to a
   salvage that has readers when the log's source changes.
 - **Cost:** one more subscription per change of source. A few frames or packets at the seam are in bundles of their own.
-- **What remains:** a longer copy that has neither its end nor a lost majority omits its last unpaired units, because a still longer one would pair them differently. A viewer that has already moved
+- **What remains:** [a later fix](bug-salvage-extension-omits-last-frames.md) delivers the last units of a longer copy without a quorum. A viewer that has already moved
   to the successor does not go back.
-- **Test:** `SalvageExtensionTest`, seen to fail without the fix. `KnownLossTest.SalvageThatOneReturningMergerExtendsHasItsLastFrames` is the expected failure.
+- **Test:** `SalvageExtensionTest`, seen to fail without the fix.

@@ -46,6 +46,37 @@ std::vector<Release> build_salvage_prefix(const ChannelConfig& config, const std
   return merge_as_fallback(config, units, first_bundle, /*is_complete=*/false);
 }
 
+std::vector<Release> build_salvage_tail(const ChannelConfig& config, const std::vector<Unit>& units,
+                                        BundleIndex first_bundle) {
+  PerSource<std::optional<SourceTime>> last_timestamps;
+  for (const Release& release : build_salvage_prefix(config, units, 0)) {
+    const auto* video = std::get_if<VideoRelease>(&release);
+    for (const OutputUnit& output :
+         video != nullptr ? video->video.frames : std::get<AudioRelease>(release).audio.packets)
+      last_timestamps[output.unit.source] = output.unit.timestamp;
+  }
+  const std::vector<Unit> tail_units = list_later_units(units, last_timestamps);
+  return tail_units.empty() ? std::vector<Release>{} : build_salvage(config, tail_units, first_bundle);
+}
+
+std::vector<Unit> list_later_units(const std::vector<Unit>& units,
+                                   const PerSource<std::optional<SourceTime>>& last_timestamps) {
+  std::vector<Unit> result;
+  std::vector<Unit> later_units;
+  for (const Unit& unit : units) {
+    if (unit.timestamp > last_timestamps[unit.source] && !unit.has_flag(unit_flags::decode_only)) {
+      later_units.push_back(unit);
+    } else if (unit.source == Source::video) {
+      if (unit.has_flag(unit_flags::keyframe)) result.clear();
+      result.emplace_back(unit).flags |= unit_flags::decode_only;
+    }
+  }
+  const auto next_frame = std::ranges::find(later_units, Source::video, &Unit::source);
+  if (next_frame == later_units.end() || next_frame->has_flag(unit_flags::keyframe)) result.clear();
+  std::ranges::move(later_units, std::back_inserter(result));
+  return result;
+}
+
 RemainingUnits find_remaining_units(const OutputProgress& progress, const UnitWindows& units,
                                     PerSource<SourceTime> gap_until, BundleIndex origin) {
   const auto has_flag = [&](Position frame, uint8_t flag) {

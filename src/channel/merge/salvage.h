@@ -11,6 +11,12 @@ std::vector<Release> build_salvage(const ChannelConfig& config, const std::vecto
 /// Returns only those of its bundles that no further unit can change.
 std::vector<Release> build_salvage_prefix(const ChannelConfig& config, const std::vector<Unit>& units,
                                           BundleIndex first_bundle);
+/// Returns a salvage of the units that build_salvage_prefix omits, or no bundle if it omits none.
+std::vector<Release> build_salvage_tail(const ChannelConfig& config, const std::vector<Unit>& units,
+                                        BundleIndex first_bundle);
+/// Returns the `units` after `last_timestamps`, and before them the references of their first frame.
+std::vector<Unit> list_later_units(const std::vector<Unit>& units,
+                                   const PerSource<std::optional<SourceTime>>& last_timestamps);
 
 /// The source units that an output lacks from one of its bundles on.
 struct RemainingUnits {

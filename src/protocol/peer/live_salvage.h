@@ -32,6 +32,33 @@ struct LiveSalvageId {
   }
 };
 
+/// Names the last units of a longer log, which the extension of a live salvage omits because a still longer
+/// log would pair them otherwise. The indexes follow all others, and fit a double.
+struct SalvageTailId {
+  static constexpr BundleIndex first_bundle = uint64_t{1} << 52U;
+  static constexpr uint64_t field_modulus = LiveSalvageId::max_bundle_count;
+  static constexpr uint64_t max_bundle_count = uint64_t{1} << 10U;
+  static_assert(field_modulus * field_modulus * field_modulus * max_bundle_count == first_bundle);
+
+  /// Only its remainder by field_modulus is encoded.
+  BundleIndex origin = 0;
+  /// Of the salvage that was extended.
+  uint64_t previous_unit_count = 0;
+  /// Of the longer log.
+  uint64_t unit_count = 0;
+
+  static SalvageTailId decode_index(BundleIndex index) {
+    const uint64_t number = (index - first_bundle) / max_bundle_count;
+    return {number / field_modulus / field_modulus, number / field_modulus % field_modulus,
+            number % field_modulus};
+  }
+  BundleIndex get_first_bundle() const {
+    const uint64_t number =
+        (origin % field_modulus * field_modulus + previous_unit_count) * field_modulus + unit_count;
+    return first_bundle + number * max_bundle_count;
+  }
+};
+
 /// A log that may still continue has another salvage at each outage. Its indexes therefore encode the log's
 /// last entry, and lie between those of the final salvage and of the live ones.
 struct ProvisionalSalvageId {

@@ -246,9 +246,11 @@ struct OutputEnded {
   /// The source is a partial copy, and the rest of the log is lost.
   bool is_truncated = false;
   /// Answers a subscription to a LiveSalvageId without units. Zero if this log has none after the origin.
+  /// With `last_resumable_bundle`, the first bundle of the SalvageTailId that continues that cursor.
   BundleIndex live_salvage_start = 0;
   /// Set if this log has fewer units than the LiveSalvageId names. A cursor up to this index continues
   /// without a repeat in the salvage whose origin is LiveSalvageId::find_output_bundle of that cursor.
+  /// If this log has more units and omits the last ones, it is the index after the extension.
   BundleIndex last_resumable_bundle = 0;
 };
 

@@ -38,7 +38,8 @@ bool has_due_output(const Feed& successor) {
 /// The merger that now serves the channel may have a longer live salvage than the one that `feed` names.
 void discard_salvage_answer(Feed& feed) {
   if (feed.get_range() && feed.get_range()->first >= first_live_salvage_bundle && feed.is_ended() &&
-      !feed.has_readers() && LiveSalvageId::decode_index(feed.get_range()->first).unit_count == 0)
+      !feed.has_readers() && feed.get_range()->first < SalvageTailId::first_bundle &&
+      LiveSalvageId::decode_index(feed.get_range()->first).unit_count == 0)
     feed.fail_readers({.code = ErrorCode::unavailable, .message = "the channel leader has changed"});
 }
 

@@ -426,10 +426,15 @@ bool ViewerSession::move_to_salvage() {
   if (incarnation == ChannelId::none || (incarnation != channel_ && writer_.is_internal())) return false;
   const BundleIndex output_bundle =
       origin < first_salvage_bundle ? origin : LiveSalvageId::find_output_bundle(origin);
-  Feed* feed = find_salvage_feed(*channel, LiveSalvageId{output_bundle}.get_first_bundle());
+  const BundleIndex tail_start = origin < first_salvage_bundle ? 0 : feed_->get_live_salvage_start();
+  Feed* feed = find_salvage_feed(
+      *channel, tail_start != 0 ? tail_start : LiveSalvageId{output_bundle}.get_first_bundle());
   if (feed == nullptr) return false;
-  salvage_ = std::make_unique<SalvageRequest>(SalvageRequest{
-      incarnation, origin, find_bundle_timestamp(*feed_->get_cache(), output_index_, origin - 1)});
+  // A tail may start with a frame that precedes the viewer's last packet.
+  const auto previous_timestamp =
+      tail_start != 0 ? std::nullopt : find_bundle_timestamp(*feed_->get_cache(), output_index_, origin - 1);
+  salvage_ =
+      std::make_unique<SalvageRequest>(SalvageRequest{incarnation, origin, previous_timestamp, tail_start});
   attach_to_feed(*feed);
   return true;
 }

@@ -59,8 +59,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   bool update_feed();
   bool handle_feed_error();
   bool move_to_successor();
-  /// At the end of its feed: the output, or a live salvage of a log that has become shorter, continues in
-  /// one.
+  /// At the end of its feed: the output, or a live salvage of a log that has become shorter or longer,
+  /// continues in one.
   bool has_further_salvage() const;
   /// Requests the units after the viewer's last bundle, which the incarnation cannot output any more.
   /// The last request was for the same bundle, and its answer is probably still current.

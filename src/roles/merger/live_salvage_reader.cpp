@@ -1,7 +1,6 @@
 #include "roles/merger/live_salvage_reader.h"
 
 #include "channel/merge/merge_state.h"
-#include "protocol/peer/live_salvage.h"
 
 namespace tracksplit {
 namespace {
@@ -10,21 +9,24 @@ namespace {
 /// origin is at most one output delay old.
 constexpr BundleIndex max_origin_age = 4096;
 
-/// Returns the lowest bundle within max_origin_age of the log's end that has the remainder `origin`.
-BundleIndex resolve_origin(const StoredLog& log, BundleIndex origin) {
-  const auto index = log.find_checkpoint(first_salvage_bundle, log.get_last_index());
-  const BundleIndex end = index && *index != LogIndex{} ? log.get_checkpoint(*index).next_bundle : 0;
-  const BundleIndex lowest = end - std::min(end, max_origin_age);
-  return lowest + (origin - lowest) % LiveSalvageId::origin_modulus;
-}
-
 }  // namespace
+
+// The result is the lowest bundle within max_origin_age of the log's end that has the encoded remainder.
+BundleIndex LiveSalvageReader::resolve_origin(const StoredLog& log, BundleIndex index) {
+  const auto checkpoint = log.find_checkpoint(first_salvage_bundle, log.get_last_index());
+  const BundleIndex end =
+      checkpoint && *checkpoint != LogIndex{} ? log.get_checkpoint(*checkpoint).next_bundle : 0;
+  const BundleIndex lowest = end - std::min(end, max_origin_age);
+  if (index >= SalvageTailId::first_bundle)
+    return lowest + (SalvageTailId::decode_index(index).origin - lowest) % SalvageTailId::field_modulus;
+  return lowest + (LiveSalvageId::decode_index(index).origin - lowest) % LiveSalvageId::origin_modulus;
+}
 
 LiveSalvageReader::LiveSalvageReader(const StoredLog& log, BundleIndex origin,
                                      std::shared_ptr<const CarriedUnits> carried_units,
                                      std::function<void()> on_readable)
     : log_(log),
-      origin_(resolve_origin(log, origin)),
+      origin_(origin),
       carried_units_(std::move(carried_units)),
       on_readable_(std::move(on_readable)) {
   const std::optional<LogIndex> index = log.find_checkpoint(origin_, log.get_last_index());
@@ -114,24 +116,34 @@ const std::vector<Release>& LiveSalvageReader::get_salvage(uint64_t unit_count) 
                                                   : build_salvage_prefix(log_.get_config(), units, start);
 }
 
-std::vector<Release> LiveSalvageReader::build_extension(uint64_t unit_count, bool is_final) {
-  const std::span<const Unit> logged_units = remaining_->units;
-  if (unit_count >= logged_units.size() || logged_units.size() > LiveSalvageId::max_unit_count) return {};
+std::vector<Unit> LiveSalvageReader::list_extension_units(size_t first_index, size_t end_index) const {
   std::vector<Unit> units = remaining_->references;
-  for (const Unit& unit : logged_units.first(unit_count)) {
-    if (unit.source != Source::video) continue;
-    if (unit.has_flag(unit_flags::keyframe)) units.clear();
-    units.emplace_back(unit).flags |= unit_flags::decode_only;
-  }
-  const std::span<const Unit> further_units = logged_units.subspan(unit_count);
-  const auto next_frame = std::ranges::find(further_units, Source::video, &Unit::source);
-  if (next_frame == further_units.end() || next_frame->has_flag(unit_flags::keyframe)) units.clear();
-  std::ranges::copy(further_units, std::back_inserter(units));
-  BundleIndex start = LiveSalvageId{origin_, unit_count}.get_first_bundle();
-  start += std::ranges::count_if(get_salvage(unit_count), [](const Release& release) {
-    return std::holds_alternative<VideoRelease>(release);
-  });
-  return (is_final || has_ended() ? build_salvage : build_salvage_prefix)(log_.get_config(), units, start);
+  std::ranges::copy(std::span(remaining_->units).first(end_index), std::back_inserter(units));
+  PerSource<std::optional<SourceTime>> last_timestamps;
+  for (const Unit& unit : std::span(units).first(remaining_->references.size() + first_index))
+    last_timestamps[unit.source] = unit.timestamp;
+  return list_later_units(units, last_timestamps);
+}
+
+std::vector<Release> LiveSalvageReader::build_tail(const SalvageTailId& id) const {
+  if (id.previous_unit_count >= id.unit_count || id.unit_count > remaining_->units.size()) return {};
+  return build_salvage_tail(log_.get_config(), list_extension_units(id.previous_unit_count, id.unit_count),
+                            id.get_first_bundle());
+}
+
+std::vector<Release> LiveSalvageReader::build_extension(uint64_t unit_count, BundleIndex start,
+                                                        bool is_final) const {
+  const size_t logged_count = remaining_->units.size();
+  if (unit_count >= logged_count || logged_count > LiveSalvageId::max_unit_count) return {};
+  return (is_final || has_ended() ? build_salvage : build_salvage_prefix)(
+      log_.get_config(), list_extension_units(unit_count, logged_count), start);
+}
+
+BundleIndex LiveSalvageReader::find_tail_start(uint64_t unit_count) const {
+  const SalvageTailId id{origin_, unit_count, remaining_->units.size()};
+  const bool has_tail =
+      needs_end(unit_count) && id.unit_count <= LiveSalvageId::max_unit_count && !build_tail(id).empty();
+  return has_tail ? id.get_first_bundle() : 0;
 }
 
 BundleIndex LiveSalvageReader::find_last_resumable_bundle(uint64_t unit_count) {

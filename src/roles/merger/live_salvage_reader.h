@@ -4,6 +4,7 @@
 #include "channel/merge/frame_loader.h"
 #include "channel/merge/salvage.h"
 #include "channel/replication/stored_log.h"
+#include "protocol/peer/live_salvage.h"
 #include "roles/merger/carried_units.h"
 
 namespace tracksplit {
@@ -12,7 +13,10 @@ namespace tracksplit {
 /// units, because a replica does not know which of its last ones have been acknowledged.
 class LiveSalvageReader {
  public:
-  /// `origin` is that of a LiveSalvageId. `on_readable` runs when a read has finished.
+  /// Returns the origin that the bundle `index` of a LiveSalvageId or a SalvageTailId has in `log`.
+  static BundleIndex resolve_origin(const StoredLog& log, BundleIndex index);
+
+  /// `origin` is a result of resolve_origin. `on_readable` runs when a read has finished.
   /// `carried_units`, if set, may extend the log.
   LiveSalvageReader(const StoredLog& log, BundleIndex origin,
                     std::shared_ptr<const CarriedUnits> carried_units, std::function<void()> on_readable);
@@ -25,10 +29,13 @@ class LiveSalvageReader {
   BundleIndex find_start() const;
   /// If the log has fewer units, the result has the bundles that do not depend on the others.
   const std::vector<Release>& get_salvage(uint64_t unit_count);
-  /// Returns the bundles of the further units of a longer log, which follow those of get_salvage. The last
-  /// ones are included only if the log has ended or `is_final`, because no longer log can then pair them
-  /// otherwise.
-  std::vector<Release> build_extension(uint64_t unit_count, bool is_final);
+  /// Returns no bundle if the log has fewer units than `id`.
+  std::vector<Release> build_tail(const SalvageTailId& id) const;
+  /// Returns the bundles from `start` on of the units after the first `unit_count`. The last ones are
+  /// included only if the log has ended or `is_final`, because no longer log can then pair them otherwise.
+  std::vector<Release> build_extension(uint64_t unit_count, BundleIndex start, bool is_final) const;
+  /// Returns the first bundle of the units that build_extension omits unless `is_final`, or zero.
+  BundleIndex find_tail_start(uint64_t unit_count) const;
   /// The log has more than `unit_count` units and no committed end, so build_extension may omit the last
   /// ones.
   bool needs_end(uint64_t unit_count) const { return unit_count < remaining_->units.size() && !has_ended(); }
@@ -45,6 +52,8 @@ class LiveSalvageReader {
     return gap_until_.video == SourceTime::max() && gap_until_.audio == SourceTime::max();
   }
   void add_entries(const EncodedEntries& entries);
+  /// Returns the units from `first_index` to `end_index`, after the references of their first frame.
+  std::vector<Unit> list_extension_units(size_t first_index, size_t end_index) const;
 
   const StoredLog& log_;
   BundleIndex origin_;

@@ -242,7 +242,8 @@ void OutputStreams::send_salvage(Subscription& subscription, const Salvage& salv
 }
 
 void OutputStreams::send_live_salvage(Subscription& subscription, OutputEnded end) {
-  const auto [origin, unit_count] = LiveSalvageId::decode_index(subscription.next_video);
+  const BundleIndex index = subscription.next_video;
+  const BundleIndex origin = LiveSalvageReader::resolve_origin(log_, index);
   std::erase_if(live_salvages_, [](const auto& item) { return item.second.is_outdated(); });
   if (live_salvages_.size() == max_live_salvage_count && !live_salvages_.contains(origin)) {
     const auto finished =
@@ -254,16 +255,40 @@ void OutputStreams::send_live_salvage(Subscription& subscription, OutputEnded en
       live_salvages_.try_emplace(origin, log_, origin, carried_units_, request_flush_).first->second;
   if (!reader.read_units()) return;
   accept(subscription);
+  const bool is_tail = index >= SalvageTailId::first_bundle;
+  const uint64_t unit_count =
+      is_tail ? SalvageTailId::decode_index(index).unit_count : LiveSalvageId::decode_index(index).unit_count;
   if (unit_count == 0) {
     end.live_salvage_start = reader.find_start();
-  } else {
-    for (const Release& release : reader.get_salvage(unit_count)) send(subscription, release);
-    // The edge does not ask this leader again, and the extension lacks its last units until the log ends.
-    if (is_end_expected_ && reader.needs_end(unit_count) &&
-        runtime_.now() < subscription.open_time + interruption_timeout)
-      return;
-    for (const Release& release : reader.build_extension(unit_count, end.has_salvage && !is_truncated_))
-      send(subscription, release);
+    return send_end(subscription, end);
+  }
+  const uint64_t max_bundle_count =
+      is_tail ? SalvageTailId::max_bundle_count : LiveSalvageId::max_bundle_count;
+  const BundleIndex start = index - index % max_bundle_count;
+  BundleIndex end_bundle = start;
+  const auto send_releases = [&](const std::vector<Release>& releases) {
+    for (const Release& release : releases) {
+      const auto* video = std::get_if<VideoRelease>(&release);
+      if (video != nullptr) end_bundle = video->bundle + 1;
+      // The index after the last bundle must name the same salvage.
+      if ((video != nullptr ? video->bundle : std::get<AudioRelease>(release).bundle) + 1 <
+          start + max_bundle_count)
+        send(subscription, release);
+    }
+  };
+  is_tail ? send_releases(reader.build_tail(SalvageTailId::decode_index(index)))
+          : send_releases(reader.get_salvage(unit_count));
+  // The edge does not ask this leader again, and the HLS packager reads no tail.
+  if (is_end_expected_ && reader.needs_end(unit_count) &&
+      runtime_.now() < subscription.open_time + interruption_timeout)
+    return;
+  const bool is_final = end.has_salvage && !is_truncated_;
+  send_releases(reader.build_extension(unit_count, end_bundle, is_final));
+  if (!is_final && subscription.next_video == end_bundle)
+    end.live_salvage_start = reader.find_tail_start(unit_count);
+  if (end.live_salvage_start != 0) {
+    end.last_resumable_bundle = end_bundle;
+  } else if (!is_tail) {
     end.last_resumable_bundle = reader.find_last_resumable_bundle(unit_count);
   }
   send_end(subscription, end);

@@ -25,20 +25,6 @@ TEST_F(KnownLossTest, ViewerThatResumesBeyondTheFramesOfAShorterLogGetsTheLastAu
   EXPECT_THAT(skipped_units, IsEmpty());
 }
 
-TEST_F(KnownLossTest, SalvageThatOneReturningMergerExtendsHasItsLastFrames) {
-  plan.workloads.front().source.send_lag.audio = 100ms;
-  ASSERT_NO_FATAL_FAILURE(extend_salvage_of_outdated_copy([this] {
-    // A restarted merger does not vote while the other one is away.
-    SimulatedCluster::kill_node(*replicas[0]);
-    replicas[0]->host.resume();
-    get_cluster().start_node(*replicas[0]);
-  }));
-  // At most the frames of the lag and one more, with their audio.
-  if (!skipped_units.empty() && skipped_units.size() <= 10)
-    GTEST_SKIP() << "known issue: the viewer has skipped unit_count=" << skipped_units.size() << " units";
-  EXPECT_THAT(skipped_units, IsEmpty());
-}
-
 TEST_F(KnownLossTest, SpareCopiesALogBeforeItsLastHolderIsErased) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
   ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());

@@ -194,6 +194,28 @@ TEST_P(SalvageExtensionTest, NewLeaderExtendsTheSalvageWithTheFramesWhoseAudioIt
   finish_run();
 }
 
+/// The parameters are `accepts_salvage`, the source that lags, and its lag in milliseconds.
+class SalvageTailTest : public UnitLossTest,
+                        public testing::WithParamInterface<std::tuple<bool, Source, int>> {};
+INSTANTIATE_TEST_SUITE_P(Lags, SalvageTailTest,
+                         testing::Combine(testing::Bool(), testing::ValuesIn(all_sources),
+                                          testing::Values(100, 400)));
+
+TEST_P(SalvageTailTest, ViewerGetsTheLastUnitsOfAMergerThatReturnsWithoutAQuorum) {
+  const auto [accepts_salvage, source, lag_ms] = GetParam();
+  plan.workloads.front().accepts_salvage = accepts_salvage;
+  plan.workloads.front().source.send_lag[source] = lag_ms * 1ms;
+  ASSERT_NO_FATAL_FAILURE(extend_salvage_of_outdated_copy([this] {
+    // A restarted merger does not vote while the other one is away.
+    SimulatedCluster::kill_node(*replicas[0]);
+    replicas[0]->host.resume();
+    get_cluster().start_node(*replicas[0]);
+  }));
+  EXPECT_THAT(skipped_units, IsEmpty());
+  replicas[1]->host.resume();
+  finish_run();
+}
+
 /// The publisher and two mergers fail, and an operator ends the channel. The parameter is `accepts_salvage`.
 class OperatorEndTest : public UnitLossTest, public testing::WithParamInterface<bool> {
  protected:
