@@ -466,12 +466,14 @@ Duration InputStream::get_silence_timeout(Source source) const {
   if (input_.sources[source].has_session_unit) return silence_timeout;
   const auto& previous = timeline_.previous_end.last_timestamps;
   const std::optional<SourceTime> running_end = previous[get_other_source(source)];
-  const bool was_silent = input_.session_id == timeline_.session_id && running_end &&
-                          previous[source] < *running_end - silence_timeout;
+  const bool is_continued = input_.session_id == timeline_.session_id;
+  const bool was_silent = running_end && previous[source] < *running_end - silence_timeout;
+  const bool has_started = input_.sources[source].next_sequence > 0;
   // A gap ends the wait for the reference frames.
-  if (!was_silent || runtime_.now() < publisher_->reference_deadline) return start_timeout;
+  if (!is_continued || !(was_silent || has_started) || runtime_.now() < publisher_->reference_deadline)
+    return start_timeout;
   // The silence continues from the previous incarnation until a unit arrives, even a rejected one.
-  return activity_[source].last_arrival_time == Instant() ? 0us : silence_timeout;
+  return was_silent && activity_[source].last_arrival_time == Instant() ? 0us : silence_timeout;
 }
 
 void InputStream::log_gap_of_other_source(Source source, SourceTime timestamp, Duration elapsed) {

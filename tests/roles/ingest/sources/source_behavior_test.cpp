@@ -325,6 +325,20 @@ TEST_F(SourceBehaviorTest, LogWithoutQuorumIsReplacedByNewIncarnation) {
   EXPECT_LT(recording->max_gap, 7s);
 }
 
+TEST_F(SourceBehaviorTest, VideoThatStopsJustBeforeALostQuorumDoesNotStallTheAudio) {
+  simulation.run_for(3s);
+  encoder->is_silent.video = true;
+  simulation.run_for(70ms);
+  const ChannelId first_incarnation = encoder->incarnation;
+  const Directory& directory = *cluster.list_nodes(Role::ingest).front()->process->directory;
+  const std::vector<NodeId> replicas = directory.find_channel(first_incarnation)->replicas;
+  for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*cluster.find_node(replicas[index]));
+  recording->max_gap = {};
+  simulation.run_for(6s);
+  EXPECT_GT(encoder->incarnation, first_incarnation);
+  EXPECT_LT(recording->max_gap / 1ms, 2000);
+}
+
 TEST_F(SourceBehaviorTest, PausedVideoDoesNotDelayTheAudioOfANewIncarnation) {
   simulation.run_for(3s);
   encoder->is_silent.video = true;
