@@ -193,6 +193,7 @@ RetainedUnits LeaderStream::take_retained_units() {
 void LeaderStream::apply_progress(const InputProgress& message) {
   const PublishProgress& progress = message.progress;
   is_answered_ = true;
+  is_resumption_pending_ = false;
   // From now on a leader that does not know the session must refuse it instead of letting it take over.
   session_.resumed_incarnation = key_.channel;
   if (progress.next_sequence.video > session_.first_sequence.video) references_.clear();

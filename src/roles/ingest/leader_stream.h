@@ -19,7 +19,8 @@ class LeaderStream {
         rates_(request.channel.rates),
         has_timestamp_offset_(request.lost_incarnation != ChannelId::none),
         is_backup_(is_backup),
-        is_continuation_(is_continuation) {}
+        is_continuation_(is_continuation),
+        is_resumption_pending_(request.session.resumed_incarnation != ChannelId::none) {}
 
   ~LeaderStream() { close(false); }
   LeaderStream(const LeaderStream&) = delete;
@@ -92,6 +93,8 @@ class LeaderStream {
   Link* get_link() const { return link_; }
   /// The current leader has accepted the stream.
   bool is_answered() const { return is_answered_; }
+  /// An earlier connection has published in this incarnation, and no leader has accepted this one yet.
+  bool is_resumption_pending() const { return is_resumption_pending_; }
   bool is_suspended() const { return !suspension_reason_.empty(); }
   bool is_end_sent() const { return is_end_sent_; }
   bool has_unacknowledged_units() const { return !window_.empty(); }
@@ -123,6 +126,7 @@ class LeaderStream {
   bool has_timestamp_offset_;
   bool is_backup_;
   bool is_continuation_;
+  bool is_resumption_pending_;
   bool has_new_input_ = false;
   bool is_probe_ = false;
   bool is_delay_enforced_ = false;

@@ -1,6 +1,16 @@
 #include "roles/ingest/outage_monitor.h"
 
 namespace tracksplit {
+namespace {
+
+/// True if `entry` may be stopping only because its last copy holds the end that the publisher of `stream`
+/// has sent, on this connection or an earlier one.
+bool may_have_own_end(const ChannelEntry& entry, const LeaderStream& stream) {
+  return !entry.is_ended_by_operator && !entry.is_stopped && entry.shed_reason.empty() &&
+         (stream.is_end_sent() || stream.is_resumption_pending());
+}
+
+}  // namespace
 
 OutageMonitor::Verdict OutageMonitor::check_progress(const LeaderStream& stream, Duration backlog) {
   const ChannelId channel = stream.get_key().channel;
@@ -26,9 +36,10 @@ OutageMonitor::Verdict OutageMonitor::check_progress(const LeaderStream& stream,
       return Verdict::redirect_publisher;
     case OutageAction::request_successor:
       // An operator's stop is final, even if no leader is left to end the stream.
-      if (entry != nullptr && entry->state == ChannelState::stopping) return Verdict::end_channel;
+      if (entry != nullptr && entry->state == ChannelState::stopping && !may_have_own_end(*entry, stream))
+        return Verdict::end_channel;
       // An ended stream needs no successor. Its last acknowledgement is sent when the log has a quorum again.
-      if (entry != nullptr && entry->state == ChannelState::ended) {
+      if (entry != nullptr && entry->state >= ChannelState::stopping) {
         policy_.handle_answer(true, now);
       } else {
         request_successor({channel, outage.unreachable_mergers});

@@ -39,29 +39,6 @@ TEST_F(KnownLossTest, SpareCopiesALogBeforeItsLastHolderIsErased) {
   EXPECT_THAT(missing_units, IsEmpty());
 }
 
-using KnownErrorTest = ScriptedRunTest;
-
-TEST_F(KnownErrorTest, PublisherThatEndsDuringAShortOutageOfItsQuorumGetsACleanEnd) {
-  plan.cluster.node_counts[Role::merger] = 3;
-  start_run();
-  const std::vector<SimulatedNode*> replicas = list_replicas();
-  for (const size_t index : {1, 2}) SimulatedCluster::kill_node(*replicas[index]);
-  run_for(100ms);
-  get_workload().end_stream();
-  run_for(200ms);
-  // As the last copy, it then reports the uncommitted end.
-  SimulatedCluster::kill_node(*replicas[0]);
-  get_cluster().start_node(*replicas[0]);
-  run_for(6s);
-  for (const size_t index : {1, 2}) get_cluster().start_node(*replicas[index]);
-  run->finish_channels();
-  const auto& violations = run->get_violations();
-  if (violations.size() == 1 && violations.front().kind == "publisher_failed" &&
-      violations.front().detail.ends_with("the stream has ended"))
-    GTEST_SKIP() << "known issue: " << violations.front().detail;
-  for (const Violation& violation : violations) ADD_FAILURE() << violation.kind << ": " << violation.detail;
-}
-
 using KnownStallTest = ScriptedRunTest;
 
 TEST_F(KnownStallTest, HungStageThatMayAnswerInBurstsFallsBackInTime) {
