@@ -148,8 +148,8 @@ class Ingest::Impl {
 
   void handle_link_frame(Link& link, const Frame& frame) {
     if (!link.is_dialed()) return;
-    const bool is_handled =
-        dispatch_frame<InputProgress, InputOccupied, CloseStream>(frame, [this](const auto& message) {
+    const bool is_handled = dispatch_frame<InputProgress, InputOccupied, SessionChange, CloseStream>(
+        frame, [this](const auto& message) {
           const auto found = publishers_.find(PublisherConnection::get_stream_owner(message.stream));
           if (found != publishers_.end()) found->second->handle_message(message);
         });
@@ -216,8 +216,7 @@ class Ingest::Impl {
     for (const auto& [id, publisher] : publishers_) publisher->handle_tick();
     absl::erase_if(publishers_, [](const auto& item) { return item.second->is_closed(); });
     context_.references.handle_tick();
-    std::erase_if(context_.detached_units,
-                  [this](const auto& item) { return context_.runtime.now() >= item.second.expiry_time; });
+    context_.carrier.handle_tick();
   }
 
   uint32_t count_publishers() const { return context_.connections_by_channel.size(); }

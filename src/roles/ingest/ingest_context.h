@@ -9,7 +9,7 @@
 #include "roles/ingest/rate_enforcer.h"
 #include "roles/ingest/reference_forwarder.h"
 #include "roles/ingest/refusal_counter.h"
-#include "roles/ingest/retained_units.h"
+#include "roles/ingest/unit_carrier.h"
 
 namespace tracksplit {
 
@@ -35,13 +35,6 @@ struct IngestCounters {
   uint64_t suspension_count = 0;
 };
 
-/// The retained units of a closed connection.
-struct DetachedUnits {
-  uint64_t session_id = 0;
-  RetainedUnits units;
-  Instant expiry_time;
-};
-
 /// What the publisher connections of one ingest share.
 struct IngestContext {
   Runtime& runtime;
@@ -53,10 +46,9 @@ struct IngestContext {
   RefusalCounter refusals;
   std::set<std::pair<ChannelId, ConnectionId>> connections_by_channel;
   ReferenceForwarder references{runtime, directory, leaders, options.links};
+  UnitCarrier carrier{runtime, directory, leaders};
   /// Of each live channel's latest closed connection, so that a reconnect does not restart the measurement.
   std::map<ChannelId, RateEnforcer> rates_by_channel;
-  /// Of that connection too, until its session reconnects.
-  std::map<ChannelId, DetachedUnits> detached_units;
   /// When should_refuse_resumption last returned true for each channel.
   std::map<ChannelId, Instant> refused_resumptions;
 

@@ -175,19 +175,20 @@ Duration LeaderStream::get_lateness() const {
 }
 
 CarriedUnits LeaderStream::list_carried_units() const {
-  CarriedUnits message = retained_units_.create_message(key_.channel, session_.id);
-  // A backup continues the successor after these units, and its encoder cannot send them again.
-  window_.for_each([&](const Unit& unit) {
-    if (is_backup_ && unit.sequence < forwarded_end_[unit.source]) message.units.push_back(unit);
-  });
+  if (!is_backup_) return retained_units_.create_message(key_.channel, session_);
+  // A backup continues the successor after the units in flight, and its encoder cannot send them again.
+  CarriedUnits message = list_forwarded_units();
+  for (const Source source : all_sources)
+    message.end_sequence[source] = std::max(message.end_sequence[source], forwarded_end_[source]);
   return message;
 }
 
-RetainedUnits LeaderStream::take_retained_units() {
+CarriedUnits LeaderStream::list_forwarded_units() const {
+  CarriedUnits message = retained_units_.create_message(key_.channel, session_);
   window_.for_each([&](const Unit& unit) {
-    if (unit.sequence < forwarded_end_[unit.source]) retained_units_.add_unsettled_unit(unit);
+    if (unit.sequence < forwarded_end_[unit.source]) message.units.push_back(unit);
   });
-  return std::exchange(retained_units_, {});
+  return message;
 }
 
 void LeaderStream::apply_progress(const InputProgress& message) {
@@ -200,7 +201,6 @@ void LeaderStream::apply_progress(const InputProgress& message) {
   const size_t previous_count = window_.size();
   for (const auto& range : progress.rejected)
     rejected_end_[range.source] = std::max(rejected_end_[range.source], range.end_sequence);
-  retained_units_.settle_units(progress);
   while (auto unit = window_.pop_below(progress.next_sequence)) {
     const Source source = unit->source;
     unit_times_[source].pop_front();

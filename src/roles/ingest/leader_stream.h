@@ -77,10 +77,11 @@ class LeaderStream {
   /// Lets the stream end after the units that the leader already has.
   void discard_deferred_units() { deferred_units_.clear(); }
   void apply_progress(const InputProgress& message);
+  void apply_session_change(const SessionChange& change) { retained_units_.set_session_change(change); }
+  /// For a log that has lost its majority.
   CarriedUnits list_carried_units() const;
-  /// For the session's next connection, which sets them before its first progress.
-  RetainedUnits take_retained_units();
-  void set_retained_units(RetainedUnits units) { retained_units_ = std::move(units); }
+  /// For a log that may continue without this connection. It includes the units in flight.
+  CarriedUnits list_forwarded_units() const;
 
   /// Of the last acknowledged units, with the session's offset.
   const PerSource<std::optional<SourceTime>>& get_acknowledged_timestamps() const {

@@ -210,13 +210,11 @@ void PublisherConnection::report_conflict() {
   close_with_error(*conflict_);
 }
 
-void PublisherConnection::detach_channel() {
+void PublisherConnection::detach_channel(bool has_quorum) {
   if (!stream_) return;
   if (state_ == State::accepted && context_.directory.find_channel(stream_->get_key().channel) != nullptr) {
     context_.rates_by_channel[stream_->get_key().channel] = rates_;
-    context_.detached_units[stream_->get_key().channel] = {
-        request_.session.id, stream_->take_retained_units(),
-        context_.runtime.now() + RetainedUnits::max_duration};
+    if (has_quorum) context_.carrier.keep_units(stream_->list_forwarded_units());
   }
   // The ingest of an earlier connection may have failed without this report.
   TimelineEnd acknowledged_end{stream_->get_acknowledged_timestamps()};
@@ -260,11 +258,6 @@ void PublisherConnection::handle_message(const InputProgress& message) {
   }
   outage_monitor_.record_progress(context_.runtime.get_observed_time());
   update_interruption();
-  if (state_ != State::accepted) {
-    const auto detached = context_.detached_units.extract(message.stream.channel);
-    if (detached && detached.mapped().session_id == request_.session.id)
-      stream_->set_retained_units(std::move(detached.mapped().units));
-  }
   stream_->apply_progress(message);
   for (const NodeId merger : limiting_mergers_) context_.overload.record_progress(merger);
   validator_.advance_to(progress.next_sequence);
@@ -319,6 +312,10 @@ void PublisherConnection::handle_message(const InputOccupied& message) {
     send(AwaitedIncarnation{awaited_incarnation_});
   }
   send(PublishWaiting{});
+}
+
+void PublisherConnection::handle_message(const SessionChange& message) {
+  if (is_current_stream(message.stream)) stream_->apply_session_change(message);
 }
 
 void PublisherConnection::handle_message(const CloseStream& message) {
@@ -583,18 +580,12 @@ void PublisherConnection::update_interruption() {
   if (is_interrupted) send_carried_units();
 }
 
-void PublisherConnection::send_carried_units() {
-  const CarriedUnits message = stream_->list_carried_units();
-  if (message.units.empty()) return;
-  for (Link* link : context_.leaders.list_member_links(message.channel)) {
-    if (link->get_peer_version() >= CarriedUnits::min_protocol_version) link->send(message);
-  }
-}
+void PublisherConnection::send_carried_units() { context_.carrier.send_units(stream_->list_carried_units()); }
 
 void PublisherConnection::leave_incarnation(ChannelId channel) {
   ++context_.counters.lost_incarnation_count;
   if (stream_) send_carried_units();
-  detach_channel();
+  detach_channel(false);
   if (state_ != State::accepted && !is_resuming()) {
     // The publisher has sent no unit, so it need not know.
     set_state(State::resolving_channel);
@@ -683,7 +674,7 @@ void PublisherConnection::send_error(const Error& error) {
 }
 
 void PublisherConnection::close() {
-  detach_channel();
+  detach_channel(true);
   references_.reset();
   writer_.reset();
   connection_.reset();

@@ -27,6 +27,7 @@ class PublisherConnection {
   void handle_leader_loss(bool is_link_open);
   void handle_message(const InputProgress& message);
   void handle_message(const InputOccupied& message);
+  void handle_message(const SessionChange& message);
   void handle_message(const CloseStream& message);
   /// Sends heartbeats and applies the timeouts.
   void handle_tick();
@@ -79,7 +80,8 @@ class PublisherConnection {
 
   void handle_resolution(const std::variant<ChannelId, Error>& result);
   void attach_channel(ChannelId channel);
-  void detach_channel();
+  /// `has_quorum` is false if the incarnation cannot continue.
+  void detach_channel(bool has_quorum);
   void report_conflict();
   bool is_current_stream(const StreamKey& key) const;
   bool is_resuming() const { return request_.session.resumed_incarnation != ChannelId::none; }

@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "client/unit_window.h"
 #include "protocol/peer/handover_messages.h"
 
 namespace tracksplit {
@@ -15,27 +14,24 @@ class RetainedUnits {
   static constexpr Duration max_duration = 5s;
   static constexpr size_t max_size = 4 * 1024 * 1024;
   static constexpr size_t max_unit_count = 1024;
-  static constexpr size_t max_rejected_range_count = 64;
 
-  /// `unit` was in flight when its connection closed. The publisher does not resend it if the log has it.
-  void add_unsettled_unit(Unit unit);
-  /// Call it before add_unit for the units that `progress` has settled.
-  void settle_units(const PublishProgress& progress);
-  /// `progress` has settled `unit`. Call it in log order. A repeated unit is ignored.
+  /// Call it before the first progress.
+  void set_session_change(const SessionChange& change) { session_change_ = change; }
+  /// `progress` has settled `unit`. Call it in log order.
   void add_unit(Unit unit, const PublishProgress& progress);
   /// Call it after add_unit for the units that `message` has settled.
   void apply_progress(const InputProgress& message);
-  CarriedUnits create_message(ChannelId channel, uint64_t session_id) const {
-    return {channel, session_id, {units_.begin(), units_.end()}, rejected_};
-  }
+  CarriedUnits create_message(ChannelId channel, const PublisherSession& session) const;
 
  private:
   std::deque<Unit> units_;
   size_t payload_size_ = 0;
-  PerSource<uint64_t> end_sequence_;
-  UnitWindow unsettled_units_;
-  PerSource<uint64_t> unsettled_end_;
   std::vector<RejectedRange> rejected_;
+  /// See CarriedUnits.
+  std::optional<PerSource<uint64_t>> first_sequence_;
+  PerSource<uint64_t> end_sequence_;
+  std::optional<Duration> timestamp_offset_;
+  std::optional<SessionChange> session_change_;
 };
 
 }  // namespace tracksplit

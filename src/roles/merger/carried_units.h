@@ -6,10 +6,16 @@
 
 namespace tracksplit {
 
+/// One message for each connection of a publisher.
+using CarriedUnitList = std::vector<CarriedUnits>;
+
+/// Adds `message` to `carried`. Returns false if `carried` already has all of its content.
+bool add_carried_units(CarriedUnitList& carried, CarriedUnits message);
+
 /// Appends the units of `carried` that continue a log, as its leader would have logged them from `next_index`
 /// on. `input` and `units` are the state at the log's end. It stops at the first unit that follows an unknown
 /// one or would be rejected, so that the result is a prefix of the leader's log.
-void append_carried_units(const CarriedUnits& carried, InputState input, LogIndex next_index,
+void append_carried_units(const CarriedUnitList& carried, InputState input, LogIndex next_index,
                           UnitWindows& units);
 
 }  // namespace tracksplit

@@ -67,15 +67,13 @@ void HostedChannel::observe_arrivals(const Append& message) {
 
 void HostedChannel::handle_carried_units(CarriedUnits message) {
   carried_units_deadline_ = replica_context_.runtime.get_observed_time() + default_timing.close_timeout;
-  const auto get_key = [](const Unit& unit) { return std::pair(unit.source, unit.sequence); };
-  if (carried_units_ != nullptr && carried_units_->session_id == message.session_id &&
-      std::ranges::equal(carried_units_->units, message.units, {}, get_key, get_key))
-    return;
+  CarriedUnitList carried = carried_units_ != nullptr ? *carried_units_ : CarriedUnitList{};
+  if (!add_carried_units(carried, std::move(message))) return;
   clock_.observe_unknown_entries(replica_context_.runtime.now());
-  set_carried_units(std::make_shared<CarriedUnits>(std::move(message)));
+  set_carried_units(std::make_shared<CarriedUnitList>(std::move(carried)));
 }
 
-void HostedChannel::set_carried_units(std::shared_ptr<const CarriedUnits> units) {
+void HostedChannel::set_carried_units(std::shared_ptr<const CarriedUnitList> units) {
   carried_units_ = std::move(units);
   if (OutputStreams* outputs = get_outputs()) outputs->set_carried_units(carried_units_);
 }

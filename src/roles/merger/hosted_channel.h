@@ -93,7 +93,7 @@ class HostedChannel {
   void follow_role();
   void continue_rebuild();
   void publish_last_copy();
-  void set_carried_units(std::shared_ptr<const CarriedUnits> units);
+  void set_carried_units(std::shared_ptr<const CarriedUnitList> units);
   void report_to_coordinator();
   void send_report(const ChannelReport& report);
 
@@ -108,7 +108,7 @@ class HostedChannel {
   bool is_last_copy_ = false;
   OrphanReporter orphan_reporter_;
   TimelineReporter timeline_reporter_;
-  std::shared_ptr<const CarriedUnits> carried_units_;
+  std::shared_ptr<const CarriedUnitList> carried_units_;
   /// In observed time. From then on, a leader makes `carried_units_` unnecessary.
   Instant carried_units_deadline_;
 

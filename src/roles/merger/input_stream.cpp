@@ -106,6 +106,7 @@ void InputStream::open_input(Link& link, const OpenInput& message) {
   const bool is_later_attempt = session.id == input_.session_id && session.attempt > highest_attempt_;
   const bool is_same_attempt = session.id == input_.session_id && session.attempt == highest_attempt_;
   const bool is_continuation = message.has_timestamp_offset || message.is_continuation;
+  std::optional<SessionChange> session_change;
   if (timeline_.is_interrupted || input_.is_interrupted)
     return refuse(ErrorCode::incarnation_lost, "the incarnation has lost its quorum");
   if (message.is_probe && input_.is_ended) return refuse(ErrorCode::channel_ended, "the stream has ended");
@@ -149,6 +150,8 @@ void InputStream::open_input(Link& link, const OpenInput& message) {
     return link.send(InputOccupied{message.stream, takeover_.is_takeover_near(*last_backup_request_time_),
                                    has_backlog() || takeover_.is_session_silent(*last_backup_request_time_)});
   } else {
+    if (link.get_peer_version() >= SessionChange::min_protocol_version)
+      session_change = describe_session_change(message);
     append_(SessionRecord{session.id, session.first_sequence});
     // A backup probably lacks the same source, and waiting for that would stall the output.
     if (!message.is_backup) activity_.video.silence = activity_.audio.silence = 0us;
@@ -176,7 +179,8 @@ void InputStream::open_input(Link& link, const OpenInput& message) {
       .requested_offset =
           std::clamp(session.timestamp_offset, -max_timestamp_magnitude, max_timestamp_magnitude),
       .reference_deadline = runtime_.now() + (message.has_timestamp_offset ? reference_timeout : 0us),
-      .next_sequence = {input_.sources.video.next_sequence, input_.sources.audio.next_sequence}});
+      .next_sequence = {input_.sources.video.next_sequence, input_.sources.audio.next_sequence},
+      .session_change = std::move(session_change)});
   if (previous) {
     previous_ = {previous->link, previous->stream, runtime_.now() + overlap_timeout};
     publisher_->next_sequence = previous->next_sequence;
@@ -185,6 +189,18 @@ void InputStream::open_input(Link& link, const OpenInput& message) {
     publisher_->waiting_suspensions = std::move(previous->waiting_suspensions);
   }
   queue_progress();
+}
+
+std::optional<SessionChange> InputStream::describe_session_change(const OpenInput& message) const {
+  if (input_.session_id == 0) return std::nullopt;
+  const auto range_count =
+      std::min<ptrdiff_t>(std::ssize(input_.rejected), CarriedUnits::max_rejected_range_count);
+  return SessionChange{
+      .stream = message.stream,
+      .previous_session_id = input_.session_id,
+      .previous_end = {input_.sources.video.next_sequence, input_.sources.audio.next_sequence},
+      .previous_rejected = {input_.rejected.end() - range_count, input_.rejected.end()},
+      .first_sequence = message.session.first_sequence};
 }
 
 void InputStream::handle_message(Link& /*link*/, const ReferenceFrame& message) {
@@ -530,6 +546,8 @@ void InputStream::acknowledge_units(LogIndex commit_index, LogIndex replicated_i
     }
     const bool is_superseded = !uncommitted.empty() && uncommitted.front().first <= commit_index;
     if (!is_superseded || !progress.rejected.empty()) {
+      if (const auto change = std::exchange(publisher_->session_change, std::nullopt))
+        publisher_->link->send(*change);
       std::optional<Error> cause = progress.is_ended ? end_cause_ : std::nullopt;
       publisher_->link->send(InputProgress{publisher_->stream, std::move(progress), std::move(cause),
                                            describe_suspension(), take_replicated_end()});

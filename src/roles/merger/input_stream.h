@@ -94,6 +94,8 @@ class InputStream {
     LogIndex unreplicated_index{};
     /// The sum of the last `replicated_end` that was sent.
     uint64_t announced_unit_count = 0;
+    /// Precedes the first InputProgress.
+    std::optional<SessionChange> session_change;
   };
   /// From the ChannelEntry.
   struct Timeline {
@@ -135,6 +137,8 @@ class InputStream {
     return publisher_ && publisher_->link == &link && publisher_->stream == stream;
   }
   void open_input(Link& link, const OpenInput& message);
+  /// Call it before the session of `message` is logged. Returns nothing for the first session of a log.
+  std::optional<SessionChange> describe_session_change(const OpenInput& message) const;
   /// Returns true if `stream` may add input. Input on the current stream closes the previous one.
   bool accept_input(const Link& link, const StreamKey& stream);
   void log_due_suspensions();

@@ -23,7 +23,7 @@ BundleIndex LiveSalvageReader::resolve_origin(const StoredLog& log, BundleIndex 
 }
 
 LiveSalvageReader::LiveSalvageReader(const StoredLog& log, BundleIndex origin,
-                                     std::shared_ptr<const CarriedUnits> carried_units,
+                                     std::shared_ptr<const CarriedUnitList> carried_units,
                                      std::function<void()> on_readable)
     : log_(log),
       origin_(origin),

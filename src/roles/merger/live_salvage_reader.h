@@ -19,7 +19,7 @@ class LiveSalvageReader {
   /// `origin` is a result of resolve_origin. `on_readable` runs when a read has finished.
   /// `carried_units`, if set, may extend the log.
   LiveSalvageReader(const StoredLog& log, BundleIndex origin,
-                    std::shared_ptr<const CarriedUnits> carried_units, std::function<void()> on_readable);
+                    std::shared_ptr<const CarriedUnitList> carried_units, std::function<void()> on_readable);
 
   /// The log has changed since it was read.
   bool is_outdated() const { return remaining_ && log_state_ != get_log_state(); }
@@ -57,7 +57,7 @@ class LiveSalvageReader {
 
   const StoredLog& log_;
   BundleIndex origin_;
-  std::shared_ptr<const CarriedUnits> carried_units_;
+  std::shared_ptr<const CarriedUnitList> carried_units_;
   std::function<void()> on_readable_;
   /// Has applied the log up to `input_index_`.
   InputState input_;

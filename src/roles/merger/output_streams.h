@@ -55,7 +55,7 @@ class OutputStreams {
   void allow_live_salvage(EndRelease end) { live_salvage_end_ = end; }
   /// For the leader of an interrupted log, which is about to commit the EndRecord.
   void set_end_expected(bool is_expected) { is_end_expected_ = is_expected; }
-  void set_carried_units(const std::shared_ptr<const CarriedUnits>& units) {
+  void set_carried_units(const std::shared_ptr<const CarriedUnitList>& units) {
     if (std::exchange(carried_units_, units) != units) live_salvages_.clear();
   }
 
@@ -115,7 +115,7 @@ class OutputStreams {
   SlidingWindow<std::pair<LogIndex, Release>> uncommitted_;
   std::vector<Subscription> subscriptions_;
   std::optional<EndRelease> live_salvage_end_;
-  std::shared_ptr<const CarriedUnits> carried_units_;
+  std::shared_ptr<const CarriedUnitList> carried_units_;
   /// By origin.
   std::map<BundleIndex, LiveSalvageReader> live_salvages_;
 };

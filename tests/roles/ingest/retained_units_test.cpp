@@ -9,6 +9,7 @@ namespace {
 CarriedUnits retain_packets(uint64_t count, const InputProgress& message, Duration interval = 20ms,
                             size_t size = 0) {
   RetainedUnits retained;
+  retained.apply_progress({});
   for (uint64_t sequence = 0; sequence < count; ++sequence) {
     retained.add_unit({.source = Source::audio,
                        .sequence = sequence,
@@ -17,13 +18,14 @@ CarriedUnits retain_packets(uint64_t count, const InputProgress& message, Durati
                       message.progress);
   }
   retained.apply_progress(message);
-  return retained.create_message(ChannelId{1}, 1);
+  return retained.create_message(ChannelId{1}, {.id = 1});
 }
 
 TEST(RetainedUnits, UnitsThatEveryReplicaHasAreDropped) {
   const CarriedUnits carried = retain_packets(10, {.replicated_end = {0, 8}});
   ASSERT_EQ(carried.units.size(), 2);
   EXPECT_EQ(carried.units.front().sequence, 8);
+  EXPECT_EQ(carried.first_sequence.audio, 8);
 }
 
 TEST(RetainedUnits, RejectedUnitsAreReplacedByTheirRange) {
@@ -31,21 +33,6 @@ TEST(RetainedUnits, RejectedUnitsAreReplacedByTheirRange) {
       retain_packets(10, {.progress = {.rejected = {{Source::audio, RejectReason::late, 2, 5}}}});
   EXPECT_EQ(carried.units.size(), 7);
   EXPECT_EQ(carried.rejected.size(), 1);
-}
-
-TEST(RetainedUnits, UnitsOfAClosedConnectionAreCarriedOnceAfterTheyAreAcknowledged) {
-  RetainedUnits retained;
-  for (const uint64_t sequence : {0, 1, 2, 3, 2, 3})
-    retained.add_unsettled_unit({.source = Source::audio, .sequence = sequence});
-  EXPECT_TRUE(retained.create_message(ChannelId{1}, 1).units.empty());
-  const PublishProgress progress{.next_sequence = {0, 3},
-                                 .rejected = {{Source::audio, RejectReason::late, 1, 2}}};
-  retained.settle_units(progress);
-  retained.add_unit({.source = Source::audio, .sequence = 2}, progress);
-  const CarriedUnits carried = retained.create_message(ChannelId{1}, 1);
-  ASSERT_EQ(carried.units.size(), 2);
-  EXPECT_EQ(carried.units.front().sequence, 0);
-  EXPECT_EQ(carried.units.back().sequence, 2);
 }
 
 TEST(RetainedUnits, DurationCountAndSizeAreBounded) {

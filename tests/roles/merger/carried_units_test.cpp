@@ -31,12 +31,30 @@ class CarriedUnitsTest : public testing::Test {
   }
 
   /// Returns the number of frames and of packets that are appended.
-  std::pair<size_t, size_t> append_units(const CarriedUnits& carried) {
+  std::pair<size_t, size_t> append_connections(const CarriedUnitList& carried) {
     units = {};
     append_carried_units(carried, input, LogIndex{10}, units);
     return {units.video.size(), units.audio.size()};
   }
+  /// The same for one connection, whose units are all settled.
+  std::pair<size_t, size_t> append_units(CarriedUnits carried) {
+    carried.end_sequence = {100, 100};
+    return append_connections({carried});
+  }
 
+  /// The packets 1 to 3 were in flight when the connection closed.
+  const CarriedUnits closed_connection{.session_id = 7,
+                                       .units = {make_packet(1), make_packet(2), make_packet(3)},
+                                       .attempt = 1,
+                                       .first_sequence = {1, 1},
+                                       .end_sequence = {1, 1}};
+  /// Session 8 has replaced session 7 after its packet 2.
+  const CarriedUnits takeover{
+      .session_id = 8,
+      .units = {make_frame(0, unit_flags::keyframe), make_packet(0)},
+      .end_sequence = {1, 1},
+      .timestamp_offset = 2s,
+      .session_change = SessionChange{.previous_session_id = 7, .previous_end = {1, 3}}};
   InputState input;
   UnitWindows units;
 };
@@ -69,6 +87,50 @@ TEST_F(CarriedUnitsTest, NothingFollowsAUnitThatTheLeaderWouldReject) {
   input.apply_record(GapRecord{Source::audio, SourceTime(2s)});
   EXPECT_EQ(append_units({.session_id = 7, .units = {make_frame(1), make_packet(1), make_frame(2)}}),
             std::pair(1UL, 0UL));
+}
+
+TEST_F(CarriedUnitsTest, UnitsOfAClosedConnectionAreCarriedOnceAfterTheyAreAcknowledged) {
+  EXPECT_EQ(append_connections({closed_connection}), std::pair(0UL, 0UL));
+  const CarriedUnits next_connection{.session_id = 7,
+                                     .units = {make_packet(2)},
+                                     .rejected = {{Source::audio, RejectReason::late, 1, 2}},
+                                     .attempt = 2,
+                                     .first_sequence = {1, 2},
+                                     .end_sequence = {1, 3}};
+  ASSERT_EQ(append_connections({next_connection, closed_connection}), std::pair(0UL, 1UL));
+  EXPECT_EQ(units.audio.front().unit.sequence, 2);
+}
+
+TEST_F(CarriedUnitsTest, ConnectionFollowsOnlyAllUnitsOfThePreviousOne) {
+  const CarriedUnits next_connection{.session_id = 7,
+                                     .units = {make_frame(1), make_packet(3)},
+                                     .attempt = 2,
+                                     .first_sequence = {1, 3},
+                                     .end_sequence = {2, 4}};
+  EXPECT_EQ(append_connections({next_connection}), std::pair(0UL, 0UL));
+  EXPECT_EQ(append_connections({next_connection, closed_connection}), std::pair(1UL, 3UL));
+}
+
+TEST_F(CarriedUnitsTest, TakeoverFollowsOnlyTheUnitsThatTheLeaderHasLogged) {
+  EXPECT_EQ(append_connections({takeover}), std::pair(0UL, 0UL));
+  ASSERT_EQ(append_connections({takeover, closed_connection}), std::pair(1UL, 3UL));
+  EXPECT_EQ(units.audio[Position{1}].unit.timestamp, SourceTime(1040ms));
+  EXPECT_EQ(units.audio[Position{2}].unit.timestamp, SourceTime(2s));
+}
+
+TEST_F(CarriedUnitsTest, TakeoverSkipsTheRejectedUnitsInFlight) {
+  CarriedUnits message = takeover;
+  message.session_change->previous_rejected = {{Source::audio, RejectReason::late, 2, 3}};
+  EXPECT_EQ(append_connections({closed_connection, message}), std::pair(1UL, 2UL));
+}
+
+TEST_F(CarriedUnitsTest, MessageOfAClosedConnectionRemovesNoUnit) {
+  CarriedUnits open_connection = closed_connection;
+  open_connection.end_sequence = {1, 4};
+  CarriedUnitList carried;
+  EXPECT_TRUE(add_carried_units(carried, open_connection));
+  EXPECT_FALSE(add_carried_units(carried, closed_connection));
+  EXPECT_EQ(append_connections(carried), std::pair(0UL, 3UL));
 }
 
 }  // namespace

@@ -116,11 +116,7 @@ TEST_P(BackupPublisherTest, CarriedUnitsSurviveAReconnectToTheSameIngest) {
 }
 
 TEST_P(BackupPublisherTest, CarriedUnitsSurviveAReconnectToAnotherIngest) {
-  const uint64_t missing_count = run_reconnect_during_lag(2);
-  // Only the units since the start of the lag.
-  ASSERT_LE(missing_count, 7 * max_in_flight_count);
-  if (!HasFailure() && missing_count > 0)
-    GTEST_SKIP() << "known issue: the live viewer lacks unit_count=" << missing_count;
+  EXPECT_EQ(run_reconnect_during_lag(2), 0);
 }
 
 TEST_P(BackupPublisherTest, CarriedUnitsKeepThePlayoutDelay) {
