@@ -41,6 +41,17 @@ constexpr uint64_t min_replicated_unit_count = 16;
 
 Source get_other_source(Source source) { return source == Source::video ? Source::audio : Source::video; }
 
+/// True if the previous leader has kept a gap of `source` at gap_margin behind the other source. The gap for
+/// the last unit of that one may not have been replicated.
+bool is_logged_as_silent(const InputState& input, const ChannelConfig& config, Source source) {
+  const Source other = get_other_source(source);
+  const SourceState& state = input.sources[source];
+  if (!input.sources[other].has_session_unit || state.gap_until <= state.last_timestamp) return false;
+  const SourceTime expected_until = *input.sources[other].last_timestamp - gap_margin;
+  return state.gap_until <= expected_until &&
+         state.gap_until >= expected_until - 2 * config.request.rates[other].unit_interval;
+}
+
 bool continues_jump(SourceTime jump_timestamp, SourceTime timestamp) {
   return timestamp >= jump_timestamp && timestamp - jump_timestamp <= max_timestamp_step;
 }
@@ -62,7 +73,11 @@ InputStream::InputStream(Runtime& runtime, ChannelId channel, const MergeState& 
       pause_timer_(input_.pause, runtime.get_observed_time()),
       link_timing_(links),
       takeover_(runtime.get_observed_time(), links) {
-  for (const Source source : all_sources) activity_[source].pacer = BacklogPacer(state.get_config(), source);
+  for (const Source source : all_sources) {
+    activity_[source].pacer = BacklogPacer(state.get_config(), source);
+    if (is_logged_as_silent(input_, state.get_config(), source))
+      activity_[source].silence = idle_publisher_timeout;
+  }
 }
 
 InputStream::~InputStream() {

@@ -166,6 +166,31 @@ TEST_F(PausedInputTest, VideoAloneRecoversFromAJumpAtTheNextKeyframe) {
   EXPECT_EQ(get_input().sources.video.last_timestamp, SourceTime(1h + 160ms));
 }
 
+TEST_F(PausedInputTest, SourceStaysSilentAtALeaderChange) {
+  Duration timestamp{};
+  const auto send_packets = [&](int count) {
+    for (; count > 0; --count, timestamp += 50ms) {
+      queue_unit(Source::audio, timestamp);
+      tick_for(60ms);
+    }
+  };
+  const auto expect_gap_after_leader_change = [&] {
+    change_leader();
+    send_packets(2);
+    EXPECT_GE(get_input().sources.video.gap_until, SourceTime(timestamp - 250ms));
+  };
+  send_packets(80);
+  expect_gap_after_leader_change();
+
+  send_frame(timestamp, unit_flags::keyframe);
+  const SourceTime gap_until = get_input().sources.video.gap_until;
+  change_leader();
+  send_packets(10);
+  EXPECT_EQ(get_input().sources.video.gap_until, gap_until);
+  send_packets(30);
+  expect_gap_after_leader_change();
+}
+
 TEST_F(PausedInputTest, PauseOfTheLeaderIsNoPauseOfThePublisher) {
   send_frame(0s, unit_flags::keyframe);
   host.pause();
