@@ -46,6 +46,11 @@ IncarnationConfig make_incarnation_config(const ClusterState& state, ChannelRequ
   ChannelConfig config =
       expand_request_for_nodes(request, policy.pipelines, policy.retention, state.get_view().get_nodes());
   config.operator_settings = inherited.settings;
+  // An ingest of 0.3.0 does not apply `inherited` to a request, and compares its empty fields with these.
+  config.defaults.playout_delay = inherited.settings.playout_delay;
+  if (const ChannelSettings defaults = apply_defaults(inherited.settings, config.defaults);
+      defaults.pipeline == get_effective_settings(config).pipeline)
+    config.defaults = defaults;
   config.operator_kbps = inherited.reserved_kbps;
   config.operator_max_kbps = inherited.max_kbps;
   return {choose_lanes(config, compute_pool_capacity(state, Source::video), {}), config};

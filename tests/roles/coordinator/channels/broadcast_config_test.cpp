@@ -99,6 +99,23 @@ TEST_F(BroadcastConfigTest, OperatorsSettingsOutlastStreamsUntilTheOperatorEndsT
   EXPECT_EQ(config.operator_settings, ChannelSettings{});
 }
 
+// An ingest of 0.3.0 does not apply inherited settings to a request.
+TEST_F(BroadcastConfigTest, RequestWithoutSettingsMatchesTheShowThatHasInheritedThem) {
+  policy_.pipelines.emplace_back(PipelineConfig(policy_.pipelines.front())).name = "studio";
+  start_cluster(3);
+  for (const char* pipeline : {"synthetic", "studio"}) {
+    ChannelRequest created = request;
+    const ChannelSettings settings{pipeline, {"it"}, 8s};
+    set_requested_settings(created, settings);
+    ASSERT_EQ(execute_request({AdminAction::create_channel, "news", created}), AdminOutcome::ok);
+    end_stream();
+    const ChannelConfig config = open_config();
+    EXPECT_EQ(get_effective_settings(config), settings);
+    EXPECT_EQ(describe_conflict(request, config), std::nullopt);
+    end_stream();
+  }
+}
+
 TEST_F(BroadcastConfigTest, OperatorsSettingsDoNotProlongTheRetention) {
   policy_.retention = 5s;
   start_cluster(3);
