@@ -67,7 +67,9 @@ LogIndex ReplicaLog::find_replay_base(LogIndex max_index, size_t checkpoint_coun
 
 void ReplicaLog::allow_skip(LogSuffix& suffix) const {
   const auto [term, index] = suffix.previous;
-  if (index >= get_base_index() && index <= find_head_base() && get_entry_term(index) == term)
+  // A replica that has fetched its log without a leader knows only the commit index of its checkpoints.
+  const LogIndex max_index = std::max(find_head_base(), find_salvage_base());
+  if (index >= get_base_index() && index <= max_index && get_entry_term(index) == term)
     suffix.base_membership = outline_.get_membership_at(index);
 }
 

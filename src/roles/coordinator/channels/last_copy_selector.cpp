@@ -14,8 +14,6 @@ constexpr uint16_t min_provisional_copy_version = 4;
 constexpr Duration report_lifetime = 3 * orphan_report_interval;
 /// A merger is also cut off from a node that has failed, until the directory lists that node as down.
 constexpr Duration cut_off_timeout = control_timing.silence_timeout + report_lifetime;
-/// The holders of a log that still has a quorum elect a leader sooner, and then stop reporting.
-constexpr Duration fetch_stall_timeout = 3s;
 
 bool has_pending_output(const ChannelEntry& channel) {
   return channel.state == ChannelState::live || channel.state == ChannelState::stopping;
@@ -27,10 +25,7 @@ void LastCopySelector::handle_report(NodeId merger, const ChannelReport& report)
   Copy& copy = copies_[{report.channel, merger}];
   const Instant cut_off_time =
       state_.get_status(merger).load.is_cut_off ? std::min(copy.cut_off_time, state_.now()) : Instant::max();
-  const bool is_unchanged =
-      copy.report == *report.orphan && copy.placement_version == report.settled_placement_version;
-  copy = {*report.orphan, report.settled_placement_version, state_.now(), cut_off_time,
-          is_unchanged ? std::min(copy.change_time, state_.now()) : state_.now()};
+  copy = {*report.orphan, report.settled_placement_version, state_.now(), cut_off_time};
   check_channel(*state_.get_view().find_channel(report.channel));
 }
 
@@ -139,12 +134,8 @@ void LastCopySelector::check_channel(const ChannelEntry& channel) {
   }
   // Only a replica itself knows that it cannot vote, so every holder of the most current log is asked.
   const auto reports_no_quorum = [&](NodeId merger) {
-    const Copy& copy = copies_.at({channel.id, merger});
-    // A rolled-back voter may never fetch that log. An interrupted log takes no input, so it need not wait.
-    const bool is_stalled = channel.is_interrupted && copy.change_time <= state_.now() - fetch_stall_timeout;
-    return !copy.report.has_quorum &&
-           (is_stalled || std::pair(copy.report.last_term, copy.report.last_index) ==
-                              std::pair(best_report->last_term, best_report->last_index));
+    return *find_report(channel, merger) ==
+           OrphanReport{best_report->last_term, best_report->last_index, /*has_quorum=*/false};
   };
   const bool loses_majority = !channel.has_lost_majority && survey.has_all_reports &&
                               std::ranges::any_of(holders, reports_no_quorum) &&

@@ -23,8 +23,6 @@ class LastCopySelector {
     Instant report_time;
     /// Since when the merger has been cut off at each of its reports.
     Instant cut_off_time = Instant::max();
-    /// Since when the report has been the same.
-    Instant change_time = Instant::max();
   };
 
   /// What the remaining holders of a channel report.
