@@ -1,8 +1,10 @@
-# A replica with only the head of a log starts its salvage later (open)
+# A replica with only the head of a log started its salvage later
 
 - **Found by:** a model, by reading the code; reproduced in the simulator.
-- **How it shows:** two replicas with the same last entry start the salvage 433 entries apart, at the same bundle index. That lasts until the next checkpoint or the history arrives.
-- **Cause:** the head starts at the last checkpoint that the leader knows to be committed, and the salvage at the last one that the entries prove committed.
-- **Tried:** a leader that makes a follower skip logs a checkpoint, which records the commit index. The head can arrive before that checkpoint, so two of the three failing cases still failed. It was withdrawn.
-- **Not tried:** starting every head at the salvage's start. Each repair would copy up to one more group of pictures within its 3 s.
-- **Test:** the expected failure `KnownLossTest.ReplicaWithoutHistoryStartsTheSalvageWhereTheOthersDo`.
+- **How it showed:** two replicas with the same last entry started the salvage 433 entries apart, at the same bundle index. That lasted until the next checkpoint or the history arrived.
+- **Cause:** the head started at the last checkpoint that the leader knew to be committed, and the salvage at the last one that the entries prove committed.
+- **Tried first:** only a further checkpoint, which records the commit index. The head could arrive before it, so it was withdrawn.
+- **Fix:** a head never starts after the salvage. A leader that has a learner also logs that further checkpoint, now only to keep the head as short as before.
+- **Cost:** up to one more checkpoint per second during a repair. A returning follower that skips copies up to one more second, or group of pictures, before it votes. Repair times under load were not measured again.
+- **Limits:** a leader of an earlier release still sends the shorter head. A partial head is a partial copy, whose salvage can start elsewhere like that of any shorter log.
+- **Test:** `UnitLossTest.ReplicaWithoutHistoryStartsTheSalvageWhereTheOthersDo`, which showed the bug as an expected failure.

@@ -50,11 +50,16 @@ class ReplicaLog {
 
   const LogOutline& get_outline() const { return outline_; }
   const Membership& get_membership() const { return outline_.get_membership_at(get_last_index()); }
-  /// Returns the index after which a replica needs every entry in order to lead: the start of the head.
-  LogIndex find_head_base() const { return find_replay_base(commit_index_, 1); }
+  /// Returns the start of the head: the index after which a replica needs every entry in order to lead, or to
+  /// serve the same salvage as the others.
+  LogIndex find_head_base() const {
+    return std::min(find_replay_base(commit_index_, 1), find_salvage_base());
+  }
+  /// A further checkpoint would record a commit index that moves the start of the head forward.
+  bool can_shorten_head() const { return find_salvage_base() < find_replay_base(commit_index_, 1); }
   /// The highest index that the checkpoints prove committed.
   LogIndex get_recorded_commit_index() const;
-  /// Like find_head_base, but a function of the entries alone, so a restart does not change it.
+  /// A function of the entries alone, so a restart does not change it.
   LogIndex find_salvage_base() const { return find_replay_base(get_recorded_commit_index(), 1); }
   /// Lets the receiver start its log with `suffix`, unless that omits part of the head.
   void allow_skip(LogSuffix& suffix) const;

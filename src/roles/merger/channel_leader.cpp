@@ -108,7 +108,13 @@ bool ChannelLeader::process_input(bool can_admit) {
   apply_replica_entries();
   if (can_admit) input_.admit_units();
   const bool is_complete = leases_.scatter_units();
-  if (state_.is_checkpoint_due()) append(state_.create_checkpoint(replica_.get_commit_index()));
+  const ReplicaLog& log = replica_.get_log();
+  const bool is_due = state_.is_checkpoint_due();
+  if (is_due ||
+      (!has_extra_checkpoint_ && !log.get_membership().learners.empty() && log.can_shorten_head())) {
+    has_extra_checkpoint_ = !is_due;
+    append(state_.create_checkpoint(replica_.get_commit_index()));
+  }
   return is_complete;
 }
 

@@ -69,6 +69,8 @@ class ChannelLeader {
   LogIndex inherited_index_;
   std::optional<LogIndex> finish_index_;
   bool is_interrupted_ = false;
+  /// The latest checkpoint only shortens the head that a learner copies. No second one of that kind follows.
+  bool has_extra_checkpoint_ = false;
   std::vector<Release> releases_;
   const size_t delayed_output_count_;
   OutputMeter output_meter_;

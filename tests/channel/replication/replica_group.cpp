@@ -88,7 +88,11 @@ std::string ReplicaGroup::run_command(const std::string& line) {
       {"status", [&] { print_status(); }},
       {"append", [&] { append_records(BarrierRecord{}, arguments.at(1)); }},
       {"checkpoint",
-       [&] { append_records(CheckpointRecord{.replay_from = get_node().log->get_last_index() + 1}, 1); }},
+       [&] {
+         // It starts the head as soon as it is committed, without a further checkpoint that records that.
+         const LogIndex index = get_node().log->get_last_index() + 1;
+         append_records(CheckpointRecord{.replay_from = index, .commit_index = index}, 1);
+       }},
       {"init",
        [&] {
          nodes_.clear();

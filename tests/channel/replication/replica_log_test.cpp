@@ -117,6 +117,11 @@ TEST_F(ReplicaLogTest, CopiedHistoryExpiresWhenItsOriginalDoes) {
   trim_log(LogIndex{10}, 10s);
   ASSERT_EQ(log.get_base_index(), LogIndex{3});
   log.advance_commit_index(LogIndex{11});
+  log.append({Term{1}, CheckpointRecord{.replay_from = LogIndex{11},
+                                        .next_bundle = 270,
+                                        .output_time = SourceTime(9s),
+                                        .commit_index = LogIndex{11}}});
+  sync();
   LogSuffix head = log.get_cached_suffix(log.find_head_base() + 1, 1000);
   log.allow_skip(head);
   ReplicaLog copy({.config = log.get_config()});

@@ -1,6 +1,5 @@
 // Expected failures at a lost quorum; see tests/known_issues/README.md.
 
-#include "channel/replication/stored_log.h"
 #include "simulation/checks/unit_loss_fixture.h"
 
 namespace tracksplit {
@@ -9,46 +8,6 @@ namespace {
 using testing::IsEmpty;
 
 using KnownLossTest = UnitLossTest;
-
-/// Returns the index after which the salvage of the entries of `merger` up to `last_index` starts.
-LogIndex find_salvage_base(const SimulatedNode& merger, LogIndex last_index) {
-  SimulatedDisk disk = merger.data.disk;
-  SimulatedDisk::Replica& replica = disk.replicas.at(ChannelId{1});
-  replica.entries.resize(to_integer(last_index) + 1 - to_integer(replica.get_first_index()));
-  Simulation simulation;
-  SimulatedLogStore store(simulation.add_host("reader"), disk);
-  return StoredLog(store, std::move(store.take_stored_replicas().front())).find_salvage_base();
-}
-
-TEST_F(KnownLossTest, ReplicaWithoutHistoryStartsTheSalvageWhereTheOthersDo) {
-  ASSERT_NO_FATAL_FAILURE(start_channel());
-  SimulatedCluster::kill_node(*replicas[2]);
-  const SimulatedNode* spare = nullptr;
-  LogIndex leader_index{};
-  const auto get_last_index = [](const SimulatedNode& merger) {
-    const SimulatedDisk::Replica& replica = merger.data.disk.replicas.at(first_incarnation);
-    return replica.get_first_index() + replica.entries.size() - 1;
-  };
-  get_cluster().add_entry_observer([&](NodeId node, ChannelId, LogIndex, const LogEntry&) {
-    if (spare != nullptr || std::ranges::count(replicas, get_cluster().find_node(node)) != 0) return;
-    spare = get_cluster().find_node(node);
-    leader_index = get_last_index(*replicas[0]);
-  });
-  ASSERT_TRUE(run->get_simulation().run_until(
-      [&] {
-        return spare != nullptr && spare->data.disk.replicas.contains(first_incarnation) &&
-               get_last_index(*spare) >= leader_index &&
-               get_last_index(*replicas[1]) >= get_last_index(*spare);
-      },
-      3s));
-  ASSERT_TRUE(spare->data.disk.replicas.at(first_incarnation).state.is_history_missing);
-  const LogIndex last_index = get_last_index(*spare);
-  const uint64_t base_index = to_integer(find_salvage_base(*spare, last_index));
-  const uint64_t expected_index = to_integer(find_salvage_base(*replicas[1], last_index));
-  if (base_index > expected_index)
-    GTEST_SKIP() << "known issue: the salvage starts later: base_index=" << base_index;
-  EXPECT_EQ(base_index, expected_index);
-}
 
 TEST_F(KnownLossTest, LiveViewerGetsTheUnitsOfAnAbsentMajorityIfTheIngestFailsToo) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
