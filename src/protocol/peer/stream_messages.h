@@ -234,6 +234,14 @@ struct OutputSuspension {
   std::string reason;
 };
 
+/// The end of a last copy that lacks the end of its stream. ChannelEntry::acknowledged_end may still show
+/// that it is truncated.
+struct UnverifiedEnd {
+  PerSource<std::optional<SourceTime>> last_timestamps;
+  /// For how much longer the ingests' reports are awaited.
+  Duration report_timeout{};
+};
+
 /// Every output has released its last bundle. Ends the subscription.
 struct OutputEnded {
   static constexpr MessageType type = 324;
@@ -252,6 +260,7 @@ struct OutputEnded {
   /// without a repeat in the salvage whose origin is LiveSalvageId::find_output_bundle of that cursor.
   /// If this log has more units and omits the last ones, it is the index after the extension.
   BundleIndex last_resumable_bundle = 0;
+  std::optional<UnverifiedEnd> unverified_end;
 };
 
 }  // namespace tracksplit

@@ -195,9 +195,17 @@ void Feed::handle_message(const OutputEnded& ended) {
   is_interrupted_ = ended.is_interrupted;
   has_salvage_ = ended.has_salvage;
   is_truncated_ = ended.is_truncated;
+  unverified_end_ = ended.unverified_end;
+  end_time_ = runtime_.get_observed_time();
   live_salvage_start_ = ended.live_salvage_start;
   last_resumable_bundle_ = ended.last_resumable_bundle;
   notify_all_readers();
+}
+
+std::optional<UnverifiedEnd> Feed::get_unverified_end() const {
+  std::optional<UnverifiedEnd> end = unverified_end_;
+  if (end) end->report_timeout -= std::min(end->report_timeout, runtime_.get_observed_time() - end_time_);
+  return end;
 }
 
 bool Feed::reopen_salvage() {

@@ -112,6 +112,8 @@ class Feed {
   bool is_interrupted() const { return is_interrupted_; }
   bool has_salvage() const { return has_salvage_; }
   bool is_truncated() const { return is_truncated_; }
+  /// With the part of its timeout that remains.
+  std::optional<UnverifiedEnd> get_unverified_end() const;
   /// See OutputEnded.
   BundleIndex get_live_salvage_start() const { return live_salvage_start_; }
   BundleIndex get_last_resumable_bundle() const { return last_resumable_bundle_; }
@@ -175,6 +177,9 @@ class Feed {
   bool is_interrupted_ = false;
   bool has_salvage_ = false;
   bool is_truncated_ = false;
+  std::optional<UnverifiedEnd> unverified_end_;
+  /// In observed time.
+  Instant end_time_;
   BundleIndex live_salvage_start_ = 0;
   BundleIndex last_resumable_bundle_ = 0;
   std::string suspension_reason_;

@@ -55,8 +55,11 @@ class RelayServer::Subscriber final : public FeedReader {
     if (next_video_ < cache->get_video_end()) {
       retry_timer_->start_at(server_.runtime_.now() + blocked_retry_interval);
     } else if (feed_.is_ended()) {
-      link_.send(OutputEnded{subscription_.stream, feed_.is_interrupted(), feed_.has_salvage(),
-                             feed_.is_truncated()});
+      link_.send(OutputEnded{.stream = subscription_.stream,
+                             .is_interrupted = feed_.is_interrupted(),
+                             .has_salvage = feed_.has_salvage(),
+                             .is_truncated = feed_.is_truncated(),
+                             .unverified_end = feed_.get_unverified_end()});
       destroy_stream();
     }
   }

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "adapters/directory/incarnations.h"
+#include "adapters/directory/orphans.h"
 #include "protocol/client/rendition_messages.h"
 #include "protocol/peer/live_salvage.h"
 #include "roles/edge/feed_selection.h"
@@ -270,8 +271,15 @@ bool ViewerSession::read_feed() {
       if (const ChannelEntry* successor = find_successor(); successor && !is_next_broadcast(*successor))
         return move_to_successor();
       if (awaits_successor()) return false;
+      const std::optional<UnverifiedEnd> end = feed_->get_unverified_end();
+      const ChannelEntry* channel = end ? context_.directory.find_channel(channel_) : nullptr;
+      const bool is_truncated =
+          feed_->is_truncated() ||
+          (channel != nullptr && lacks_acknowledged_units(*channel, end->last_timestamps));
+      // The session's timer repeats this check.
+      if (!is_truncated && channel != nullptr && end->report_timeout > 0us) return false;
       if (feed_->has_salvage()) writer_.send_message(SalvageAvailable{});
-      if (feed_->is_truncated()) {
+      if (is_truncated) {
         close({.code = ErrorCode::cursor_expired,
                .message = fmt::format("the rest of incarnation={} is lost", to_integer(channel_))});
         return false;

@@ -7,6 +7,10 @@
 namespace tracksplit {
 namespace {
 
+/// An ingest reports what it has acknowledged when it learns of the interruption. If it has failed, the
+/// publisher must first reconnect to another one.
+constexpr Duration report_timeout = 3s;
+
 BundleIndex find_join_bundle(const ReplicaLog& log) {
   const auto index = log.find_checkpoint(std::numeric_limits<BundleIndex>::max(), log.get_commit_index());
   if (!index || *index == LogIndex{}) return 0;
@@ -24,7 +28,8 @@ PerSource<std::optional<SourceTime>> find_checkpoint_timestamps(const ReplicaLog
 
 LastCopyReader::LastCopyReader(Runtime& runtime, const StoredLog& log, WorkBudget& budget,
                                const PlayoutClock& clock, std::function<void()> request_flush)
-    : log_(log),
+    : runtime_(runtime),
+      log_(log),
       request_flush_(std::move(request_flush)),
       outputs_(runtime, log, budget, clock, find_join_bundle(log), request_flush_),
       last_entry_(log.get_last_entry()),
@@ -50,6 +55,15 @@ void LastCopyReader::read_next_chunk() {
               has_damage_ = suffix.entries.count == 0 && log_.is_damaged(next_index_);
               if (suffix.entries.count != 0 || has_damage_) request_flush_();
             }));
+}
+
+std::optional<UnverifiedEnd> LastCopyReader::find_unverified_end(const ChannelEntry& entry) {
+  if (!entry.is_interrupted || has_stream_end_) return std::nullopt;
+  const Instant now = runtime_.get_observed_time();
+  // The salvage must not expire while its readers wait.
+  if (!report_deadline_) report_deadline_ = now + std::min(report_timeout, log_.get_config().retention / 2);
+  if (!entry.has_lost_majority) return std::nullopt;
+  return UnverifiedEnd{last_timestamps_, std::max<Duration>(*report_deadline_ - now, 0us)};
 }
 
 bool LastCopyReader::publish(const ChannelEntry& entry) {
@@ -84,6 +98,7 @@ bool LastCopyReader::publish(const ChannelEntry& entry) {
   outputs_.set_truncated(
       (lacks_units && (entry.has_lost_majority || has_committed_end)) ||
       ((has_damage_ || is_partial_copy(entry, last_entry_.term, last_entry_.index)) && !has_stream_end_));
+  outputs_.set_unverified_end(find_unverified_end(entry));
   // No leader has logged the operator's end. Unless this copy is known to be complete, viewers wait for one.
   const bool is_complete_at_operator_end =
       entry.is_ended_by_operator && !lacks_units && entry.acknowledged_end != TimelineEnd{};

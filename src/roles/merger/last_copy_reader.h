@@ -31,7 +31,9 @@ class LastCopyReader {
 
  private:
   void read_next_chunk();
+  std::optional<UnverifiedEnd> find_unverified_end(const ChannelEntry& entry);
 
+  Runtime& runtime_;
   const StoredLog& log_;
   std::function<void()> request_flush_;
   OutputStreams outputs_;
@@ -47,6 +49,8 @@ class LastCopyReader {
   std::optional<Salvage> salvage_;
   /// Valid with `salvage_`.
   PerSource<std::optional<SourceTime>> last_timestamps_;
+  /// In observed time. Set once the entry is interrupted.
+  std::optional<Instant> report_deadline_;
   Lifetime lifetime_;
 };
 

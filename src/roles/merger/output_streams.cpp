@@ -297,6 +297,7 @@ void OutputStreams::send_live_salvage(Subscription& subscription, OutputEnded en
 void OutputStreams::send_end(Subscription& subscription, OutputEnded message) const {
   message.stream = subscription.stream;
   message.is_truncated = is_truncated_;
+  message.unverified_end = unverified_end_;
   // A range that stops before the end of the stream is closed by its subscriber.
   if (std::ranges::min(subscription.next_audio) < subscription.end_bundle) subscription.link->send(message);
   subscription.is_closed = true;

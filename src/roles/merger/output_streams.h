@@ -61,6 +61,7 @@ class OutputStreams {
 
   /// The log lacks units that no other copy has, so viewers get an error in place of the end.
   void set_truncated(bool is_truncated) { is_truncated_ = is_truncated; }
+  void set_unverified_end(std::optional<UnverifiedEnd> end) { unverified_end_ = end; }
 
  private:
   struct Subscription {
@@ -111,6 +112,7 @@ class OutputStreams {
   const Duration max_viewer_delay_;
   std::function<void()> request_flush_;
   bool is_truncated_ = false;
+  std::optional<UnverifiedEnd> unverified_end_;
   bool is_end_expected_ = false;
   SlidingWindow<std::pair<LogIndex, Release>> uncommitted_;
   std::vector<Subscription> subscriptions_;

@@ -1,4 +1,5 @@
 #include "app/admin/cluster_client.h"
+#include "channel/replication/stored_log.h"
 #include "simulation/checks/unit_loss_fixture.h"
 
 namespace tracksplit {
@@ -101,6 +102,75 @@ TEST_F(UnitLossTest, IncompleteLastCopyEndsWithAnErrorIfTheIngestFailsToo) {
   run_for(5s);
   ASSERT_EQ(get_workload().get_incarnation_count(), 2);
   expect_error_after_surviving_units();
+}
+
+/// Returns the index after which the salvage of the entries of `merger` up to `last_index` starts.
+LogIndex find_salvage_base(const SimulatedNode& merger, LogIndex last_index) {
+  SimulatedDisk disk = merger.data.disk;
+  SimulatedDisk::Replica& replica = disk.replicas.at(ChannelId{1});
+  replica.entries.resize(to_integer(last_index) + 1 - to_integer(replica.get_first_index()));
+  Simulation simulation;
+  SimulatedLogStore store(simulation.add_host("reader"), disk);
+  return StoredLog(store, std::move(store.take_stored_replicas().front())).find_salvage_base();
+}
+
+TEST_F(UnitLossTest, ReplicaWithoutHistoryStartsTheSalvageWhereTheOthersDo) {
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  SimulatedCluster::kill_node(*replicas[2]);
+  const SimulatedNode* spare = nullptr;
+  LogIndex leader_index{};
+  const auto get_last_index = [](const SimulatedNode& merger) {
+    const SimulatedDisk::Replica& replica = merger.data.disk.replicas.at(first_incarnation);
+    return replica.get_first_index() + replica.entries.size() - 1;
+  };
+  get_cluster().add_entry_observer([&](NodeId node, ChannelId, LogIndex, const LogEntry&) {
+    if (spare != nullptr || std::ranges::count(replicas, get_cluster().find_node(node)) != 0) return;
+    spare = get_cluster().find_node(node);
+    leader_index = get_last_index(*replicas[0]);
+  });
+  ASSERT_TRUE(run->get_simulation().run_until(
+      [&] {
+        return spare != nullptr && spare->data.disk.replicas.contains(first_incarnation) &&
+               get_last_index(*spare) >= leader_index &&
+               get_last_index(*replicas[1]) >= get_last_index(*spare);
+      },
+      3s));
+  ASSERT_TRUE(spare->data.disk.replicas.at(first_incarnation).state.is_history_missing);
+  const LogIndex last_index = get_last_index(*spare);
+  const uint64_t base_index = to_integer(find_salvage_base(*spare, last_index));
+  const uint64_t expected_index = to_integer(find_salvage_base(*replicas[1], last_index));
+  EXPECT_EQ(base_index, expected_index);
+}
+
+/// The parameter is whether the ingest fails together with the two disks.
+class LateReportTest : public UnitLossTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IngestFails, LateReportTest, testing::Bool());
+
+TEST_P(LateReportTest, ViewerThatReachesTheEndOfAnIncompleteLogFirstGetsAnError) {
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
+  for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
+  // The edges lack the bundles of `exposed_units` afterwards.
+  restart_nodes(Role::edge);
+  const Recording& output = add_viewer({first_incarnation, 0}, true);
+  get_workload().get_publisher_host().pause();
+  for (SimulatedNode* ingest : get_cluster().list_nodes(Role::ingest)) ingest->host.pause();
+  for (const size_t index : {0, 1}) {
+    get_cluster().wipe_node(*replicas[index]);
+    get_cluster().start_node(*replicas[index]);
+  }
+  run_for(1500ms);
+  ASSERT_FALSE(output.units.empty());
+  for (SimulatedNode* ingest : get_cluster().list_nodes(Role::ingest)) {
+    if (GetParam()) SimulatedCluster::kill_node(*ingest);
+    ingest->host.resume();
+    if (GetParam()) get_cluster().start_node(*ingest);
+  }
+  get_workload().get_publisher_host().resume();
+  run_for(3s);
+  ASSERT_TRUE(output.is_finished);
+  ASSERT_EQ(subtract_units(exposed_units, output.units), exposed_units);
+  EXPECT_EQ(output.error.value_or(Error{}).code, ErrorCode::cursor_expired);
 }
 
 TEST_F(UnitLossTest, LastCopyWhoseEndALaterLeaderReplacesReportsNoLoss) {
