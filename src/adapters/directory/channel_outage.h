@@ -41,6 +41,17 @@ struct ChannelOutage {
            leaderless_time >= (reachable_count == 0 ? timing.silence_timeout * 3 / 2 : resolution_time);
   }
 
+  /// The leader that a partitioned node still hears may be in its minority, so all of the stall counts.
+  bool is_stalled_by_partition(const Timing& timing) const {
+    return is_partitioned() && stall_time >= 4 * timing.silence_timeout;
+  }
+
+  /// A coordinator in this node's minority zone still answers, but cannot mark the mergers as down.
+  bool is_probably_cut_off(const Timing& timing) const {
+    return has_failed_majority() && (is_partitioned() || is_cut_off(timing, timing.silence_timeout)) &&
+           stall_time >= std::max(6 * timing.silence_timeout, control_timing.silence_timeout);
+  }
+
   /// Like is_cut_off, with shorter timeouts. A false positive costs little here: clients only open a second
   /// connection to another node, and keep the current one.
   bool may_be_cut_off(const Timing& timing) const {

@@ -476,11 +476,7 @@ void FeedPool::evaluate_outage(const Feed& feed, FeedStatus& status) const {
   // Without a coordinator the view may lack an edge that has started since, and that the viewers know.
   status.is_cut_off = outage.is_cut_off(timing, resolution_time) &&
                       (topology_.choose_other_edge() != nullptr || !directory_.is_coordinator_reachable());
-  // A coordinator in this edge's minority zone still answers, but cannot mark the mergers as down.
-  status.is_probably_cut_off =
-      outage.has_failed_majority() && outage.is_cut_off(timing, timing.silence_timeout) &&
-      outage.stall_time >= std::max(6 * timing.silence_timeout, control_timing.silence_timeout) &&
-      topology_.choose_other_edge() != nullptr;
+  status.is_probably_cut_off = outage.is_probably_cut_off(timing) && topology_.choose_other_edge() != nullptr;
   // The links of a new feed may still be connecting.
   status.may_be_cut_off =
       (feed.get_cache() != nullptr || outage.stall_time >= timing.get_handshake_timeout()) &&

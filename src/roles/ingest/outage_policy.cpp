@@ -27,8 +27,10 @@ OutageAction OutagePolicy::decide_action(const ChannelOutage& outage, Instant no
     return is_loss_confirmed_ ? OutageAction::request_successor : OutageAction::report_stall;
   }
   // Another ingest would measure the stall from its start again.
-  if (is_request_pending_ && outage.is_coordinator_responsive) return OutageAction::wait;
-  if (outage.is_cut_off(timing_, failover_time + timing_.silence_timeout / 2))
+  if (is_request_pending_ && outage.is_coordinator_responsive)
+    return outage.is_probably_cut_off(timing_) ? OutageAction::redirect_publisher : OutageAction::wait;
+  if (outage.is_cut_off(timing_, failover_time + timing_.silence_timeout / 2) ||
+      outage.is_stalled_by_partition(timing_))
     return OutageAction::redirect_publisher;
   return outage.may_be_cut_off(timing_) ? OutageAction::advise_switch : OutageAction::wait;
 }
