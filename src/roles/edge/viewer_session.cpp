@@ -245,9 +245,12 @@ bool ViewerSession::read_feed() {
       start_incarnation(predecessor->id, std::nullopt);
       return true;
     }
-    if (!is_accepted_ && (predecessor != nullptr || !accept_request())) {
+    if (!is_accepted_ && (predecessor != nullptr || !skip_overlap() || !accept_request())) {
+      if (state_ != State::watching) return false;
+      if (overlap_filter_ != nullptr && feed_->get_range() && next_bundle_ >= feed_->get_range()->end)
+        return true;
       const bool has_no_position = !next_bundle_ && status.may_successor_be_cut_off;
-      return state_ == State::watching && (status.is_abandoned || has_no_position) && move_to_successor();
+      return (status.is_abandoned || has_no_position) && move_to_successor();
     }
     if (writer_.is_suspended()) writer_.announce_suspension(*feed_, output_index_);
     TRACKSPLIT_CHECK(is_admitted_ && is_accepted_ && write_group_ == nullptr);
@@ -399,9 +402,34 @@ bool ViewerSession::move_to_successor() {
   // The packager must know whether every edge ends at this bundle.
   const bool has_common_end = feed_ != nullptr && feed_->is_ended() && !feed_->has_salvage();
   if (writer_.is_internal() && is_accepted_ && !has_common_end) writer_.send_message(SalvageAvailable{});
+  // The playlists of all edges must have the same segments, and mark the discontinuity.
+  if (is_accepted_ && !is_internal_ && feed_->get_cache() != nullptr) {
+    if (overlap_filter_ == nullptr) overlap_filter_ = std::make_unique<OverlapFilter>();
+    overlap_filter_->record_position(*feed_->get_cache(), output_index_, *next_bundle_);
+  }
   has_changed_incarnation_ = true;
   start_incarnation(successor->id, 0);
   return true;
+}
+
+bool ViewerSession::skip_overlap() {
+  const size_t output_index = find_output_index();
+  if (overlap_filter_ == nullptr || output_index == feed_->get_languages().size()) return true;
+  if (overlap_filter_->skip_bundles(*feed_->get_cache(), output_index, *next_bundle_)) {
+    overlap_filter_ = nullptr;
+    return true;
+  }
+  if (feed_->get_range() && *next_bundle_ >= feed_->get_range()->end) return false;
+  // Only an accepted viewer is told of these states. The filter stays for a further successor.
+  if (feed_->is_ended() || feed_->get_status().is_lost) return true;
+  if (!overlap_filter_->has_overlap()) return !feed_->get_suspension_reason().empty();
+  if (context_.runtime.get_observed_time() - transition_time_ >= stall_timeout) {
+    close({.code = ErrorCode::cursor_expired,
+           .message = fmt::format("incarnation={} has no keyframe after the viewer's last timestamp within "
+                                  "timeout_s={}",
+                                  to_integer(channel_), stall_timeout / 1s)});
+  }
+  return false;
 }
 
 bool ViewerSession::has_further_salvage() const {

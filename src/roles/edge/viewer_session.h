@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roles/edge/overlap_filter.h"
 #include "roles/edge/switch_advisor.h"
 #include "roles/edge/viewer_writer.h"
 
@@ -85,6 +86,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   /// interrupted.
   bool may_continue() const;
   bool awaits_successor() const;
+  /// Returns false while the viewer's first bundle in a successor is unknown.
+  bool skip_overlap();
   bool accept_request();
   void join_write_group();
   void leave_write_group();
@@ -127,6 +130,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   Instant transition_time_;
   /// The latest one in the current incarnation.
   std::unique_ptr<SalvageRequest> salvage_;
+  /// Set from the move to a successor until its first bundle is known.
+  std::unique_ptr<OverlapFilter> overlap_filter_;
   SwitchAdvisor switch_advisor_{context_, writer_};
   std::unique_ptr<Timer> timer_;
 };

@@ -8,11 +8,11 @@
 namespace tracksplit {
 namespace {
 
-OutputUnit make_unit(Source source, BundleIndex index, const std::string& content) {
+OutputUnit make_unit(ChannelId channel, Source source, BundleIndex index, const std::string& content) {
   const Bytes payload = Bytes::copy_from(content);
   return {.unit = {.source = source,
                    .sequence = index,
-                   .timestamp = SourceTime(40ms * index),
+                   .timestamp = SourceTime(1h * (to_integer(channel) / 10) + 40ms * index),
                    .duration_us = 40'000,
                    .checksum = compute_checksum({payload.data(), payload.size()}),
                    .payload = payload}};
@@ -25,8 +25,8 @@ Bundle ScriptedChannel::make_bundle(ChannelId channel, BundleIndex index, size_t
       index < first_live_salvage_bundle ? index : LiveSalvageId::find_output_bundle(index);
   const std::string label = std::to_string(to_integer(channel)) + "/" + std::to_string(index);
   return {.index = index,
-          .audio = {.packets = {make_unit(Source::audio, frame_index, label + languages[output_index])}},
-          .video = {.frames = {make_unit(Source::video, frame_index, label + std::string(10'000, 'v'))}}};
+          .audio = {.packets = {make_unit(channel, Source::audio, frame_index, label + languages[output_index])}},
+          .video = {.frames = {make_unit(channel, Source::video, frame_index, label + std::string(10'000, 'v'))}}};
 }
 
 ScriptedMerger::ScriptedMerger(Runtime& runtime, NodeId id, std::map<ChannelId, ScriptedChannel>& channels)

@@ -13,7 +13,8 @@ struct ScriptedChannel {
   static constexpr BundleIndex cached_bundle_count = 15;
   static inline const std::vector<std::string> languages{"es", "fr"};
 
-  /// The content depends only on the arguments, so tests can recompute it.
+  /// The content depends only on the arguments, so tests can recompute it. Incarnations have the same
+  /// timestamps if their ids differ only in the last decimal digit.
   static Bundle make_bundle(ChannelId channel, BundleIndex index, size_t output_index);
 
   Term term{1};

@@ -213,8 +213,22 @@ TEST_F(TimelineHandoverTest, SuccessorFollowsAnEncoderThatConnectsBeyondTheParti
   send_packets(client, packet_count, 2s);
   ASSERT_EQ(backup.progress.next_sequence.audio, packet_count);
   ASSERT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
-  if (client.progress.timestamp_offset == 0s)
-    GTEST_SKIP() << "known issue: both sessions use the same timestamps";
+  get_network().heal_partitions();
+  run_for(2s);
+
+  std::vector<SourceTime> timestamps;
+  const Viewer viewer(get_workload().get_viewer_host(),
+                      {.addresses = get_cluster().list_client_addresses(Role::edge),
+                       .channel = "talk",
+                       .cursor = Cursor{incarnation, 0}},
+                      {.on_bundle = [&](const Bundle& bundle) {
+                        for (const OutputUnit& packet : bundle.audio.packets)
+                          timestamps.push_back(packet.unit.timestamp);
+                      }});
+  send_packets(client, 2 * packet_count, 4s, 2 * packet_count);
+  ASSERT_FALSE(timestamps.empty());
+  EXPECT_EQ(std::ranges::adjacent_find(timestamps, std::greater_equal()), timestamps.end());
+  EXPECT_GT(timestamps.back(), SourceTime(7500ms + client.progress.timestamp_offset));
 }
 
 TEST_F(TimelineHandoverTest, SessionKeepsItsOffsetIfTheBackupIsNotCutOff) {
