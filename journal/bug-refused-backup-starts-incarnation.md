@@ -4,6 +4,6 @@
 
 **Cause.** The ingest looked the awaited incarnation up in an empty view, and checked again only after the admission.
 
-**Fix.** An ingest without a view answers such a request with `unavailable`. One with a stale view can still start the empty incarnation; that was not observed.
+**Fix.** An ingest without a view answers such a request with `unavailable`. That left an ingest with a stale view, so `OpenChannel` also names the awaited incarnation, and the coordinator refuses the request before the admission.
 
-**Test.** The tester's script, `known_issue.refused_backup_leaves_live_channel`, failed 3 of 3 runs before and passes now. A simulator test did not reproduce the bug.
+**Test.** The tester's script failed 3 of 3 runs before the first part of the fix, and passed after it. `AccessControlTest.BackupOfAnEndedBroadcastStartsNoIncarnation` replaces it, and was seen to fail without the coordinator's check.

@@ -5,8 +5,8 @@ foreach(path IN LISTS case_paths)
   set_tests_properties(known_issue.${name} PROPERTIES LABELS "fault_scenario;known_issue;extended" PROCESSORS 4
                                                       PROCESSOR_AFFINITY ON SKIP_RETURN_CODE 77 TIMEOUT 600)
 endforeach()
-# These bugs are fixed, so showing one is a failure. The simulator does not reproduce them.
-set_tests_properties(known_issue.high_sequence_backup_skips_playout_delay known_issue.refused_backup_leaves_live_channel
+# This bug is fixed, so showing it is a failure. The simulator does not reproduce it.
+set_tests_properties(known_issue.high_sequence_backup_skips_playout_delay
                      PROPERTIES SKIP_RETURN_CODE -1 SKIP_REGULAR_EXPRESSION "needs root")
 
 # Further arguments go to the simulator.

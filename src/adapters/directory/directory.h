@@ -76,6 +76,11 @@ class Directory {
   /// time.
   virtual void open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
                             OpenHandler on_open) = 0;
+  /// The same for a backup that has waited in `awaited_incarnation`; see check_awaited_broadcast.
+  virtual void open_for_backup(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
+                               ChannelId /*awaited_incarnation*/, OpenHandler on_open) {
+    open_channel(request, lost_incarnation, std::move(on_open));
+  }
   /// Raises the rates and the picture size of the live `channel` to those of `request`, or refuses and
   /// changes nothing. `on_raise` runs like the handler of open_channel.
   virtual void raise_reservation(ChannelId /*channel*/, const ChannelRequest& request, OpenHandler on_raise) {

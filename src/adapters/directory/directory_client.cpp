@@ -73,7 +73,9 @@ class DirectoryClient::Impl {
     activity_timer_.emplace(runtime_, activity_report_interval, [this] {
       if (!is_registered_ || !handlers_.measure_activity) return;
       ReportActivity report = handlers_.measure_activity();
-      recent_activity_.add_report(report, runtime_.now());
+      const Link* link = links_.find(coordinator_link_);
+      if (link != nullptr && link->get_peer_version() >= RecentActivity::min_protocol_version)
+        recent_activity_.add_report(report, runtime_.now());
       send(report);
     });
     for (const std::string& address : options_.coordinator_addresses) runtime_.prefetch_address(address);
@@ -98,9 +100,7 @@ class DirectoryClient::Impl {
   const DirectoryView& get_view() const { return view_; }
 
   bool is_channel_removed(ChannelId channel) const {
-    const ChannelEntry* entry = view_.find_channel(channel);
-    return !is_processor(self_.role) && channel != ChannelId::none && channel < view_.get_next_channel_id() &&
-           (entry == nullptr || entry->is_expired);
+    return !is_processor(self_.role) && view_.is_channel_removed(channel);
   }
 
   void open_channel(OpenChannel message, OpenHandler on_open) {
@@ -491,6 +491,13 @@ bool DirectoryClient::probe_coordinator() const { return impl_->probe_coordinato
 void DirectoryClient::open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
                                    OpenHandler on_open) {
   impl_->open_channel({.request = request, .lost_incarnation = lost_incarnation}, std::move(on_open));
+}
+
+void DirectoryClient::open_for_backup(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
+                                      ChannelId awaited_incarnation, OpenHandler on_open) {
+  impl_->open_channel(
+      {.request = request, .lost_incarnation = lost_incarnation, .awaited_incarnation = awaited_incarnation},
+      std::move(on_open));
 }
 
 void DirectoryClient::raise_reservation(ChannelId channel, const ChannelRequest& request,

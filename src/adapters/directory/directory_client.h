@@ -48,6 +48,8 @@ class DirectoryClient final : public Directory {
   bool probe_coordinator() const override;
   void open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
                     OpenHandler on_open) override;
+  void open_for_backup(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
+                       ChannelId awaited_incarnation, OpenHandler on_open) override;
   void raise_reservation(ChannelId channel, const ChannelRequest& request, OpenHandler on_raise) override;
   void report_channel(const ChannelReport& report) override;
   void withdraw_report(ChannelId channel) override;

@@ -76,6 +76,11 @@ const ChannelEntry* DirectoryView::find_channel(ChannelId id) const {
   return found == channels_.end() ? nullptr : &found->second;
 }
 
+bool DirectoryView::is_channel_removed(ChannelId id) const {
+  const ChannelEntry* entry = find_channel(id);
+  return id != ChannelId::none && id < next_channel_id_ && (entry == nullptr || entry->is_expired);
+}
+
 const ChannelEntry* DirectoryView::find_channel_by_name(const std::string& name) const {
   const auto found = incarnations_.find(name);
   return found == incarnations_.end() ? nullptr : find_channel(*found->second.rbegin());

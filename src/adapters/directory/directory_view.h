@@ -33,6 +33,8 @@ class DirectoryView {
 
   const NodeEntry* find_node(NodeId id) const;
   const ChannelEntry* find_channel(ChannelId id) const;
+  /// The id has been used, and its entry is gone or only keeps the operator's settings.
+  bool is_channel_removed(ChannelId id) const;
   /// Returns the latest incarnation of `name`, or null.
   const ChannelEntry* find_channel_by_name(const std::string& name) const;
 

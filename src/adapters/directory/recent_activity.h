@@ -9,6 +9,9 @@ namespace tracksplit {
 /// The moves and refusals that a node has lately reported. A coordinator can fail before it stores them.
 class RecentActivity {
  public:
+  /// An earlier coordinator stores a report's events without its serial, so a repetition would count again.
+  static constexpr uint16_t min_protocol_version = 4;
+
   /// Call it for each report that is sent. It sets the serial of `report`.
   void add_report(ReportActivity& report, Instant now) {
     while (!items_.empty() && now - items_.front().send_time > retention) items_.pop_front();

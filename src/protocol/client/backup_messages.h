@@ -31,7 +31,7 @@ struct PublishAsWaitingBackup {
   static constexpr MessageType type = PublishAsBackup::type;
   static constexpr size_t base_field_count = 0;
   /// From the last AwaitedIncarnation, unless the session has been accepted since. The request is refused if
-  /// an operator has ended that broadcast.
+  /// an operator has ended or stopped that broadcast, or may have done so before it expired.
   ChannelId awaited_incarnation = ChannelId::none;
 };
 

@@ -96,11 +96,14 @@ struct FetchView {
 
 struct OpenChannel {
   static constexpr MessageType type = 210;
+  static constexpr size_t base_field_count = 4;
   uint64_t serial = 0;
   ChannelRequest request;
   LostIncarnation lost_incarnation;
   /// If set, the request raises the reservation of this incarnation and starts none.
   ChannelId raised_incarnation = ChannelId::none;
+  /// See PublishAsWaitingBackup. The ingest's view may not show yet how that broadcast has ended.
+  ChannelId awaited_incarnation = ChannelId::none;
 };
 
 struct OpenChannelReply {

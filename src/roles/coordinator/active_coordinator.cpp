@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "adapters/directory/awaited_broadcast.h"
 #include "adapters/directory/control_link.h"
 #include "base/core/check.h"
 #include "roles/coordinator/admission/admission.h"
@@ -299,6 +300,11 @@ void ActiveCoordinator::handle_message(LinkId link, NodeId node, const OpenChann
     set_reservation_exceeded(state_, message.raised_incarnation,
                              refusal && refusal->code == ErrorCode::capacity_exhausted);
     return refusal ? send_reply(*refusal) : send_reply(message.raised_incarnation);
+  }
+  // Only the committed view proves a removal, and only the other has a command that awaits its commit.
+  for (const DirectoryView* view : {&get_committed_view(), &state_.get_view()}) {
+    if (auto refusal = check_awaited_broadcast(*view, message.request, message.awaited_incarnation))
+      return send_reply(*refusal);
   }
   update_suspicions();
   if (auto refusal = check_quorum_loss(state_, message.lost_incarnation, registry_.is_link_state_known()))

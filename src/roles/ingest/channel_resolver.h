@@ -15,9 +15,13 @@ class ChannelResolver {
     std::function<void(ChannelId channel)> on_removal;
   };
 
-  /// `request` must outlive the resolver, and is first read by start_resolution.
-  ChannelResolver(IngestContext& context, const PublishRequest& request, Handlers handlers)
-      : context_(context), request_(request), handlers_(std::move(handlers)) {}
+  /// `request` and `awaited_incarnation` must outlive the resolver, and are first read by start_resolution.
+  ChannelResolver(IngestContext& context, const PublishRequest& request, const ChannelId& awaited_incarnation,
+                  Handlers handlers)
+      : context_(context),
+        request_(request),
+        awaited_incarnation_(awaited_incarnation),
+        handlers_(std::move(handlers)) {}
 
   /// `may_take_over` is false for a backup or a continuation.
   void start_resolution(bool may_take_over);
@@ -48,6 +52,7 @@ class ChannelResolver {
 
   IngestContext& context_;
   const PublishRequest& request_;
+  const ChannelId& awaited_incarnation_;
   Handlers handlers_;
   State state_ = State::idle;
   Instant state_start_time_;

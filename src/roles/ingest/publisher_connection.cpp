@@ -1,6 +1,7 @@
 #include "roles/ingest/publisher_connection.h"
 
 #include <spdlog/spdlog.h>
+#include "adapters/directory/awaited_broadcast.h"
 #include "base/core/check.h"
 #include "protocol/peer/operator_end.h"
 
@@ -41,7 +42,7 @@ PublisherConnection::PublisherConnection(IngestContext& context, ConnectionId id
       id_(id),
       connection_(std::move(connection)),
       writer_(std::in_place, context, *connection_),
-      resolver_(context, request_,
+      resolver_(context, request_, awaited_incarnation_,
                 {.on_result = [this](const auto& result) { handle_resolution(result); },
                  .on_removal = [this](ChannelId channel) { handle_channel_removal(channel); }}),
       reservation_raiser_(context, rates_, access_,
@@ -103,7 +104,7 @@ void PublisherConnection::handle_message(PublishRequest&& request) {
   // Its request could start a new incarnation before the view shows that the awaited one has been ended.
   if (awaited_incarnation_ != ChannelId::none && !is_resuming() && context_.directory.get_nodes().empty())
     return close_with_error({.code = ErrorCode::unavailable, .message = "this ingest has no directory yet"});
-  if (is_awaited_broadcast_ended()) return close_with_error(make_operator_end_error());
+  if (const auto error = find_backup_refusal()) return close_with_error(*error);
   validator_ = UnitValidator(request_.channel.rates);
   rates_.set_reserved_rates(request_.channel.rates);
   connection_->set_max_body_size(unit_header_size + max_payload_size);
@@ -168,12 +169,9 @@ void PublisherConnection::handle_resolution(const std::variant<ChannelId, Error>
   attach_channel(std::get<ChannelId>(result));
 }
 
-bool PublisherConnection::is_awaited_broadcast_ended() const {
-  if (awaited_incarnation_ == ChannelId::none || is_resuming()) return false;
-  const ChannelEntry* entry = context_.directory.find_channel(awaited_incarnation_);
-  if (entry != nullptr) return entry->name == request_.channel.name && entry->is_ended_by_operator;
-  entry = context_.directory.find_channel_by_name(request_.channel.name);
-  return entry != nullptr && entry->is_continuation_of(awaited_incarnation_) && entry->is_ended_by_operator;
+std::optional<Error> PublisherConnection::find_backup_refusal() const {
+  if (is_resuming()) return std::nullopt;
+  return check_awaited_broadcast(context_.directory, request_.channel, awaited_incarnation_);
 }
 
 void PublisherConnection::handle_channel_removal(ChannelId channel) {
@@ -275,9 +273,9 @@ void PublisherConnection::handle_message(const InputProgress& message) {
     queue_ack(progress);
   } else if (progress.is_ended && !is_resuming()) {
     return handle_channel_end({});
-  } else if (is_awaited_broadcast_ended()) {
+  } else if (const auto error = find_backup_refusal()) {
     // The directory view was older when the request arrived.
-    return close_with_error(make_operator_end_error());
+    return close_with_error(*error);
   } else {
     set_state(State::accepted);
     if (const auto earlier = context_.rates_by_channel.find(message.stream.channel);

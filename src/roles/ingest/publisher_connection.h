@@ -85,9 +85,8 @@ class PublisherConnection {
   void report_conflict();
   bool is_current_stream(const StreamKey& key) const;
   bool is_resuming() const { return request_.session.resumed_incarnation != ChannelId::none; }
-  /// An operator has ended the broadcast that this backup waits for. If it started another one, the show
-  /// would continue without the operator's settings.
-  bool is_awaited_broadcast_ended() const;
+  /// See check_awaited_broadcast.
+  std::optional<Error> find_backup_refusal() const;
   void handle_channel_removal(ChannelId channel);
   void handle_channel_end(const Error& error);
 

@@ -24,9 +24,11 @@ Bundle ScriptedChannel::make_bundle(ChannelId channel, BundleIndex index, size_t
   const BundleIndex frame_index =
       index < first_live_salvage_bundle ? index : LiveSalvageId::find_output_bundle(index);
   const std::string label = std::to_string(to_integer(channel)) + "/" + std::to_string(index);
-  return {.index = index,
-          .audio = {.packets = {make_unit(channel, Source::audio, frame_index, label + languages[output_index])}},
-          .video = {.frames = {make_unit(channel, Source::video, frame_index, label + std::string(10'000, 'v'))}}};
+  return {
+      .index = index,
+      .audio = {.packets = {make_unit(channel, Source::audio, frame_index, label + languages[output_index])}},
+      .video = {
+          .frames = {make_unit(channel, Source::video, frame_index, label + std::string(10'000, 'v'))}}};
 }
 
 ScriptedMerger::ScriptedMerger(Runtime& runtime, NodeId id, std::map<ChannelId, ScriptedChannel>& channels)

@@ -24,20 +24,26 @@ class WaitingBackupTest : public ScriptedRunTest, public testing::WithParamInter
       get_network().partition(coordinator->host, get_cluster().list_nodes(Role::ingest).back()->host);
   }
 
-  void end_channel() {
+  void end_channel() { execute_command(AdminAction::end_channel); }
+
+  void execute_command(AdminAction action) {
     ClusterClient client(run->get_simulation().add_host("operator"),
                          {get_cluster().list_nodes(Role::coordinator).front()->get_peer_address()});
-    client.execute_request({AdminAction::end_channel, "news"}, [](const AdminResult&) {});
+    client.execute_request({action, "news", plan.workloads.front().request}, [](const AdminResult&) {});
     run_for(1s);
   }
 
-  void expect_final_error() {
+  void expect_final_error(const std::string& expected_message = "an operator has ended this broadcast") {
     get_network().heal_partitions();
     run_for(5s);
     EXPECT_EQ(accepted_count, 0);
     ASSERT_TRUE(final_error);
     EXPECT_EQ(final_error->code, ErrorCode::channel_ended);
-    EXPECT_EQ(final_error->message, "an operator has ended this broadcast");
+    EXPECT_EQ(final_error->message, expected_message);
+  }
+
+  const ChannelEntry* find_latest_entry() {
+    return get_cluster().list_nodes(Role::edge).front()->process->directory->find_channel_by_name("news");
   }
 
   std::optional<Publisher> backup;
@@ -58,6 +64,39 @@ TEST_P(WaitingBackupTest, OperatorsEndDuringAReconnectGivesAFinalError) {
   backup->reconnect_after(800ms);
   end_channel();
   expect_final_error();
+}
+
+TEST_P(WaitingBackupTest, StopThatIsLiftedDuringAReconnectGivesAFinalError) {
+  ASSERT_NO_FATAL_FAILURE(start_backup());
+  backup->reconnect_after(2500ms);
+  execute_command(AdminAction::stop_channel);
+  execute_command(AdminAction::allow_channel);
+  expect_final_error(stopped_channel_message);
+}
+
+TEST_P(WaitingBackupTest, ReturnAfterTheRetentionGivesAFinalError) {
+  plan.cluster.policy.retention = 4s;
+  ASSERT_NO_FATAL_FAILURE(start_backup());
+  backup->reconnect_after(10s);
+  end_channel();
+  run_for(7s);
+  ASSERT_EQ(find_latest_entry(), nullptr);
+  expect_final_error("the broadcast that this backup has waited for has ended and expired");
+  EXPECT_EQ(find_latest_entry(), nullptr);
+}
+
+TEST_P(WaitingBackupTest, BackupThatReturnsAfterTheRetentionPublishesACreatedChannel) {
+  plan.cluster.policy.retention = 4s;
+  ASSERT_NO_FATAL_FAILURE(start_backup());
+  backup->reconnect_after(10s);
+  end_channel();
+  run_for(7s);
+  ASSERT_EQ(find_latest_entry(), nullptr);
+  execute_command(AdminAction::create_channel);
+  get_network().heal_partitions();
+  run_for(5s);
+  EXPECT_EQ(accepted_count, 1);
+  EXPECT_FALSE(final_error);
 }
 
 TEST_P(WaitingBackupTest, OperatorsEndDuringALostQuorumGivesAFinalError) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "adapters/directory/awaited_broadcast.h"
 #include "adapters/directory/control_link.h"
 #include "adapters/directory/operator_settings.h"
 #include "base/core/channel_settings.h"
@@ -84,9 +85,9 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
   if (state_.get_view().get_blocks().contains({BlockKind::channel, request.name}))
     return on_open(Error{.code = ErrorCode::unauthorized, .message = stopped_channel_message});
   const ChannelEntry* latest = state_.get_view().find_channel_by_name(request.name);
-  if (latest != nullptr && latest->is_ended_by_operator &&
-      (latest->id == lost_incarnation || latest->is_continuation_of(lost_incarnation)))
-    return on_open(make_operator_end_error());
+  if (latest != nullptr && (latest->id == lost_incarnation || latest->is_continuation_of(lost_incarnation))) {
+    if (auto refusal = check_operator_end(*latest)) return on_open(*refusal);
+  }
   if (const auto start = starts_.find(request.name); start != starts_.end()) {
     if (start->second.handlers.size() >= max_handler_count) {
       return on_open(make_unavailable_error(
@@ -379,7 +380,9 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
                                    follows_interruption ? predecessor : nullptr);
   if (const Error* refusal = std::get_if<Error>(&placement)) return *refusal;
   start.lacks_latest_config = false;
-  if (predecessor != nullptr) state_.reserve_salvage_incarnation(predecessor->id);
+  // An ended show can still lose its quorum, and the id of its salvage must precede the next show's.
+  if (predecessor != nullptr || (latest != nullptr && !latest->is_expired))
+    state_.reserve_salvage_incarnation(latest->id);
   const ChannelId id = state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
   ChannelEntry channel = *state_.get_view().find_channel(id);
   if (follows_interruption) channel.priority = predecessor->priority;

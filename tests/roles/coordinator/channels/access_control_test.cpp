@@ -109,6 +109,28 @@ TEST_F(AccessControlTest, ChannelThatIsStoppedWhileItStartsNeverGoesLive) {
   EXPECT_GT(get_view().find_channel_by_name("news")->state, ChannelState::live);
 }
 
+TEST_F(AccessControlTest, BroadcastIsNotContinuedAfterALiftedStop) {
+  const ChannelId id = start_channel("news");
+  ASSERT_EQ(execute_request({AdminAction::stop_channel, "news"}), AdminOutcome::ok);
+  ASSERT_EQ(execute_request({AdminAction::allow_channel, "news"}), AdminOutcome::ok);
+  const OpenResult result = open_channel(make_request("news"), id);
+  ASSERT_TRUE(std::holds_alternative<Error>(result));
+  EXPECT_EQ(std::get<Error>(result).code, ErrorCode::channel_ended);
+  EXPECT_GT(start_channel("news"), id);
+}
+
+TEST_F(AccessControlTest, BackupOfAnEndedBroadcastStartsNoIncarnation) {
+  const ChannelId id = start_channel("news");
+  ASSERT_EQ(execute_request({AdminAction::end_channel, "news"}), AdminOutcome::ok);
+  OpenResult result;
+  ingest_->directory->open_for_backup(make_request("news"), {}, id,
+                                      [&](const OpenResult& reply) { result = reply; });
+  simulation_.run_for(1s);
+  EXPECT_EQ(get_view().find_channel_by_name("news")->id, id);
+  ASSERT_TRUE(std::holds_alternative<Error>(result));
+  EXPECT_EQ(std::get<Error>(result).code, ErrorCode::channel_ended);
+}
+
 TEST_F(AccessControlTest, OperatorsSettingsCarryOverToANewIncarnation) {
   ChannelRequest request = make_request("news");
   request.languages = {"it"};

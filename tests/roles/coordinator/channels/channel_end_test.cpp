@@ -1,3 +1,4 @@
+#include "adapters/directory/incarnations.h"
 #include "roles/coordinator/control_plane_fixture.h"
 
 namespace tracksplit {
@@ -21,6 +22,16 @@ TEST_F(ChannelEndTest, InterruptedBroadcastDoesNotContinue) {
   EXPECT_FALSE(get_entry(id).is_interrupted);
   EXPECT_EQ(std::get<Error>(open_channel(make_request("news"), id)).code, ErrorCode::channel_ended);
   EXPECT_FALSE(get_entry(start_channel("news")).is_continuation_of(id));
+}
+
+TEST_F(ChannelEndTest, SalvageOfAnEndedShowPrecedesTheNextShow) {
+  start_cluster(3);
+  const ChannelId id = start_channel("news");
+  ASSERT_EQ(execute_request({AdminAction::end_channel, "news"}), AdminOutcome::ok);
+  const ChannelId next_id = start_channel("news");
+  const ChannelId salvage_id = get_entry(id).salvage_incarnation;
+  EXPECT_GT(salvage_id, id);
+  EXPECT_LE(to_integer(salvage_id) + salvage_incarnation_count, to_integer(next_id));
 }
 
 TEST_F(ChannelEndTest, StartingSuccessorIsWithdrawn) {
