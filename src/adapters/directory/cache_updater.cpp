@@ -21,6 +21,16 @@ CacheUpdater::CacheUpdater(Runtime& runtime, const DirectoryView& view, const Di
   if (!cache_.stored_view.empty()) loaded_view_ = decode<DirectoryUpdate>(cache_.stored_view);
 }
 
+bool CacheUpdater::has_diverged(const DirectoryUpdate& snapshot) const {
+  if (snapshot.version.number >= loaded_view_.version.number) return false;
+  if (snapshot.next_channel_id > loaded_view_.next_channel_id) return true;
+  std::map<ChannelId, std::string_view> names;
+  for (const ChannelEntry& channel : snapshot.channels) names[channel.id] = channel.name;
+  return std::ranges::any_of(loaded_view_.channels, [&](const ChannelEntry& channel) {
+    return !channel.is_expired && channel.id < snapshot.next_channel_id && names[channel.id] != channel.name;
+  });
+}
+
 void CacheUpdater::forget_cluster() {
   cache_ = {};
   loaded_view_ = {};

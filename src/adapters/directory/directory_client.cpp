@@ -260,7 +260,7 @@ class DirectoryClient::Impl {
       return;
     ConfigCopies configs = std::exchange(fetched_configs_, {});
     configs.take_copies(update);
-    if (!is_acceptable(update.version)) {
+    if (!is_acceptable(update.version) || cache_.has_diverged(update)) {
       if (!view_.is_initialized()) return;
       update = view_.make_snapshot();
     }

@@ -124,11 +124,14 @@ void ActiveCoordinator::record_merger_contact(const RegisterNode& registration) 
   // A later registration may have its view from this coordinator.
   if (!contacted_mergers_.insert(registration.node.id).second) return;
   has_running_merger_ |= registration.has_configs;
-  // An earlier coordinator may have sent it this store's view, and failed before it committed the entry.
+  // An unlisted merger without a later view knows nothing of the time after this store's version. It was
+  // removed before, or an earlier coordinator has failed before it committed the entry.
   const ViewVersion committed = get_committed_view().get_version();
-  const bool has_just_joined =
-      registration.version == committed && state_.get_view().find_node(registration.node.id) == nullptr;
-  if ((registration.version.cluster_id == 0 || has_just_joined) && !was_store_verified_)
+  const bool is_joining =
+      state_.get_view().find_node(registration.node.id) == nullptr &&
+      registration.version.cluster_id == committed.cluster_id &&
+      std::max(registration.version.number, registration.stored_view_number) <= committed.number;
+  if ((registration.version.cluster_id == 0 || is_joining) && !was_store_verified_)
     empty_mergers_.insert(registration.node.id);
   // If every merger has restarted, nothing shows whether the store is a backup that lacks the latest
   // channels.

@@ -294,6 +294,59 @@ TEST_F(RestoreTest, MergersWithEmptyDisksDoNotVerifyABackup) {
   EXPECT_TRUE(is_revoked("token"));
 }
 
+TEST_F(RestoreTest, DrainedMergersDoNotVerifyABackup) {
+  std::vector<TestNode*> drained_mergers;
+  for (size_t count = 0; count < 8; ++count) drained_mergers.push_back(&add_merger(0));
+  simulation_.run_for(2s);
+  for (TestNode* merger : drained_mergers) {
+    merger->directory->announce_drain();
+    simulation_.run_for(10s);
+    ASSERT_EQ(count_replicas(*merger), 0);
+    merger->directory->announce_drain_end();
+    simulation_.run_for(100ms);
+    kill_node(*merger);
+  }
+  ASSERT_TRUE(simulation_.run_until(
+      [&] { return get_view().find_node(drained_mergers.back()->entry.id) == nullptr; }, 15min));
+  const MemoryStoreState backup = store_state_;
+  execute_command(AdminAction::revoke_credential, "token");
+  simulation_.run_for(2s);
+  for (TestNode& node : nodes_) kill_node(node);
+  replace_store(backup);
+  simulation_.run_for(10s);
+  for (TestNode* merger : drained_mergers) {
+    for (TestNode* peer : drained_mergers) simulation_.get_network().partition(merger->host, peer->host);
+    start_node(*merger);
+  }
+  simulation_.run_for(5s);
+  for (TestNode& node : nodes_) {
+    if (node.directory == nullptr) start_node(node);
+  }
+  heal_partitions();
+  EXPECT_TRUE(is_revoked("token"));
+}
+
+TEST_F(RestoreTest, FetchedViewOfABackupRemovesNoLaterChannel) {
+  TestNode& stale_merger = *mergers_.front();
+  kill_node(stale_merger);
+  const MemoryStoreState backup = store_state_;
+  simulation_.run_for(5s);
+  const ChannelId id = start_channel("news");
+  simulation_.run_for(2s);
+  TestNode& holder = get_node(get_entry(id).replicas.front());
+  for (TestNode& node : nodes_) kill_node(node);
+  replace_store(backup);
+  start_node(stale_merger);
+  simulation_.run_for(10s);
+  ASSERT_TRUE(stale_merger.directory->is_channel_removed(id));
+  for (TestCoordinator& node : coordinators_) simulation_.get_network().partition(node.host, holder.host);
+  start_node(holder);
+  EXPECT_FALSE(simulation_.run_until([&] { return holder.directory->is_channel_removed(id); }, 10s));
+  simulation_.get_network().heal_partitions();
+  simulation_.run_for(20s);
+  EXPECT_NE(holder.directory->find_channel(id), nullptr);
+}
+
 TEST_F(RestoreTest, NodeThatReachesOnlyMergersLearnsOfARevocation) {
   for (TestCoordinator& node : coordinators_) simulation_.get_network().partition(node.host, ingest_->host);
   simulation_.run_for(5s);
