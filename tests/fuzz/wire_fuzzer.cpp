@@ -60,11 +60,11 @@ constexpr auto all_message_checks = message_checks<
     AdminRequest, AdminReply, OfferLease, ResumeLease, DetachLease, ReserveLease, LeaseAccepted, LeaseRefused,
     ReleaseLease, Work, WorkResult, ProbeLease, LeaseWarm, FlushLease, ProcessorLoad, Hello, StatusRequest,
     StatusReply, SilenceReport, Append, AppendReply, VoteRequest, VoteReply, TakeLeadership, RecoveryQuery,
-    RecoveryAnswer, RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply, WatchLeader, UnwatchLeader,
-    LeaderNotice, CloseStream, OpenInput, InputUnit, EndInput, InputProgress, Subscribe, ReportAudience,
-    SubscribeAccepted, VideoPart, AudioPart, OutputEnded, SwitchServer, ServerBusy, MergerLag, ReferenceFrame,
-    InterruptedSession, CarriedUnits, SessionChange, ReportActivity, RepeatActivity, ReportUnreachable,
-    EventQuery, EventPage, LogEntry>;
+    RecoveryAnswer, RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply, ArrivalReport, WatchLeader,
+    UnwatchLeader, LeaderNotice, CloseStream, OpenInput, InputUnit, EndInput, InputProgress, Subscribe,
+    ReportAudience, SubscribeAccepted, VideoPart, AudioPart, OutputEnded, SwitchServer, ServerBusy, MergerLag,
+    ReferenceFrame, InterruptedSession, CarriedUnits, SessionChange, ReportActivity, RepeatActivity,
+    ReportUnreachable, EventQuery, EventPage, LogEntry>;
 
 /// Returns the frames of `stream`, encoded again, and the text of the error that ended it.
 std::string split_stream(const Bytes& stream, size_t read_size) {

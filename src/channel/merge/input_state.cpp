@@ -94,6 +94,11 @@ void InputState::apply_record(const EndRecord& record) {
   for (const Source source : all_sources) sources[source].gap_until = SourceTime::max();
 }
 
+void InputState::apply_record(const ArrivalRecord& record) {
+  arrival_shift.sum += record.shift;
+  arrival_shift.max_sum = std::max(arrival_shift.max_sum, arrival_shift.sum);
+}
+
 bool InputState::has_replaced_session(uint64_t id) const {
   return std::ranges::find(replaced_session_ids, id) != replaced_session_ids.end();
 }

@@ -20,6 +20,16 @@ struct SourceState {
   }
 };
 
+/// Sums up the ArrivalRecords since the latest checkpoint.
+struct ArrivalShift {
+  static constexpr size_t base_field_count = 2;
+  Duration sum{};
+  /// The highest value that `sum` has had.
+  Duration max_sum{};
+
+  bool operator==(const ArrivalShift&) const = default;
+};
+
 /// What the log says about the publisher and its two sources.
 struct InputState {
   static constexpr size_t base_field_count = 9;
@@ -43,6 +53,7 @@ struct InputState {
   PauseRecord pause;
   /// Of the video's latest GapRecord.
   bool keeps_references = false;
+  ArrivalShift arrival_shift;
 
   void apply_record(const SessionRecord& record);
   void apply_record(const TimestampOffsetRecord& record);
@@ -52,8 +63,12 @@ struct InputState {
   void apply_record(const GapRecord& record);
   void apply_record(const EndRecord& record);
   void apply_record(const PauseRecord& record) { pause = record; }
+  void apply_record(const ArrivalRecord& record);
   void reject_units(Source source, RejectReason reason, uint64_t end_sequence);
 
+  std::optional<SourceTime> find_last_timestamp() const {
+    return std::max(sources.video.last_timestamp, sources.audio.last_timestamp);
+  }
   bool has_replaced_session(uint64_t id) const;
   /// True if this log has certainly never held the session.
   bool is_session_unknown(uint64_t id) const;

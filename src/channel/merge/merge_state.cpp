@@ -89,6 +89,7 @@ void MergeState::apply_record(const Record& record, std::vector<Release>& releas
           } else if constexpr (std::is_same_v<Type, TermStartRecord>) {
             for (TrackLease& lease : leases_) lease.inherited_candidate = std::exchange(lease.candidate, {});
           } else if constexpr (std::is_same_v<Type, CheckpointRecord>) {
+            input_.arrival_shift = {};
             checkpoint_index_ = index;
             checkpoint_bundle_ = outputs_.get_slowest_bundle();
           }

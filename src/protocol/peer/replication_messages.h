@@ -142,4 +142,23 @@ struct HistoryReply {
   EncodedEntries entries;
 };
 
+/// Limits when the units of a log arrived.
+struct ArrivalBound {
+  static constexpr size_t base_field_count = 3;
+  EntryId last_entry;
+  /// Every unit up to `last_entry` arrived at least this long ago.
+  Duration age{};
+  /// The encoded InputState at `last_entry`, or empty if the sender does not know it.
+  Bytes input;
+};
+
+/// Precedes the answer to a RecoveryQuery or a VoteRequest, for a channel with a playout delay.
+struct ArrivalReport {
+  static constexpr MessageType type = 520;
+  static constexpr size_t base_field_count = 2;
+  static constexpr uint16_t min_protocol_version = 4;
+  ChannelId channel = ChannelId::none;
+  std::vector<ArrivalBound> bounds;
+};
+
 }  // namespace tracksplit

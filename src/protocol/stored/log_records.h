@@ -160,12 +160,20 @@ struct RetainedFrameRecord {
 /// can join until then. It follows only a GapRecord with `keeps_references`.
 struct VideoRestartRecord {};
 
+/// Under an enforced playout delay: the preceding unit and the following ones arrived later by `shift` than
+/// the earlier arrivals and the timestamps imply. It has no effect on the bundles.
+struct ArrivalRecord {
+  static constexpr size_t base_field_count = 1;
+  Duration shift{};
+};
+
 /// The order of alternatives is part of the stored format: add new ones at the end. A record of a later
 /// release is stored and replicated, and has no effect.
-using Record = std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord,
-                            TimestampOffsetRecord, UnitRecord, RejectionRecord, GapRecord, GrantRecord,
-                            DecisionRecord, EndRecord, BarrierRecord, UnknownAlternative, CandidateRecord,
-                            SuspensionRecord, PauseRecord, RetainedFrameRecord, VideoRestartRecord>;
+using Record =
+    std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord, TimestampOffsetRecord,
+                 UnitRecord, RejectionRecord, GapRecord, GrantRecord, DecisionRecord, EndRecord,
+                 BarrierRecord, UnknownAlternative, CandidateRecord, SuspensionRecord, PauseRecord,
+                 RetainedFrameRecord, VideoRestartRecord, ArrivalRecord>;
 
 struct LogEntry {
   Term term{};

@@ -56,15 +56,23 @@ void ChannelLeader::prefetch(const ChannelAccess& access, size_t depth) const {
 }
 
 void ChannelLeader::append(Record record) {
-  clock_.observe_record(
-      state_.get_config(), record, runtime_.now(),
-      std::holds_alternative<UnitRecord>(record) ? input_.find_enforced_age() : std::nullopt);
+  std::optional<Duration> age;
+  std::optional<ArrivalRecord> arrival;
+  if (const auto* logged = std::get_if<UnitRecord>(&record);
+      logged != nullptr && state_.get_config().request.playout_delay > 0us) {
+    age = input_.find_enforced_age();
+    arrival = arrival_meter_.measure_shift(state_.get_input(), logged->unit,
+                                           age ? std::optional(runtime_.now() - *age) : std::nullopt,
+                                           clock_.get_last_unit_time());
+  }
+  clock_.observe_record(state_.get_config(), record, runtime_.now(), age);
   // A unit's commit delays only its acknowledgement, so it may be batched. A decision needs a commit only if
   // it releases a bundle.
   if (const auto* logged = std::get_if<UnitRecord>(&record)) {
     output_meter_.observe_unit(logged->unit, runtime_.now());
     if (has_undelayed_output()) attribution_.observe_unit(logged->unit, input_.get_ingest(), runtime_.now());
-  } else if (!std::holds_alternative<DecisionRecord>(record)) {
+  } else if (!std::holds_alternative<DecisionRecord>(record) &&
+             !std::holds_alternative<ArrivalRecord>(record)) {
     if (std::holds_alternative<TimestampOffsetRecord>(record)) attribution_.restart_baselines();
     replica_.request_commit();
   }
@@ -72,6 +80,8 @@ void ChannelLeader::append(Record record) {
   const LogEntry entry{replica_.get_term(), std::move(record)};
   replica_.append(entry);
   apply_record(entry.record);
+  // A log that had the record but lacked its unit would make the earlier units seem older.
+  if (arrival) append(*arrival);
 }
 
 void ChannelLeader::apply_replica_entries() {

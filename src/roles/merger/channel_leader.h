@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roles/merger/arrival_meter.h"
 #include "roles/merger/frame_retention.h"
 #include "roles/merger/input_stream.h"
 #include "roles/merger/lease_driver.h"
@@ -80,6 +81,7 @@ class ChannelLeader {
   OutputStreams outputs_;
   LeaseDriver leases_;
   InputStream input_;
+  ArrivalMeter arrival_meter_;
 };
 
 }  // namespace tracksplit

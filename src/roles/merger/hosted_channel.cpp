@@ -65,11 +65,20 @@ void HostedChannel::observe_arrivals(const Append& message) {
   }
 }
 
+void HostedChannel::report_arrivals(NodeId peer) {
+  const ReplicaLog& log = replica_.get_log();
+  if (log.get_config().request.playout_delay == 0us) return;
+  Link* link = replica_context_.peers.get_link(peer);
+  if (link == nullptr || !link->is_up() || link->get_peer_version() < ArrivalReport::min_protocol_version)
+    return;
+  link->send(ArrivalReport{get_id(), clock_.list_bounds(log, replica_context_.runtime.now())});
+}
+
 void HostedChannel::handle_carried_units(CarriedUnits message) {
   carried_units_deadline_ = replica_context_.runtime.get_observed_time() + default_timing.close_timeout;
   CarriedUnitList carried = carried_units_ != nullptr ? *carried_units_ : CarriedUnitList{};
   if (!add_carried_units(carried, std::move(message))) return;
-  clock_.observe_unknown_entries(replica_context_.runtime.now());
+  clock_.observe_carried_units(replica_context_.runtime.now());
   set_carried_units(std::make_shared<CarriedUnitList>(std::move(carried)));
 }
 

@@ -46,8 +46,12 @@ class HostedChannel {
   template <class Message>
   void handle_replication(NodeId peer, Message&& message) {
     if constexpr (std::is_same_v<Message, Append>) observe_arrivals(message);
+    if constexpr (std::is_same_v<Message, RecoveryQuery> || std::is_same_v<Message, VoteRequest>)
+      report_arrivals(peer);
     if constexpr (std::is_same_v<Message, HistoryRequest>) {
       driver_.serve_history(peer, message);
+    } else if constexpr (std::is_same_v<Message, ArrivalReport>) {
+      clock_.add_bounds(message.bounds, replica_context_.runtime.now());
     } else {
       const LogIndex last_index = replica_.get_log().get_last_index();
       const LogIndex commit_index = replica_.get_commit_index();
@@ -89,6 +93,8 @@ class HostedChannel {
   const std::string& get_name() const { return replica_.get_log().get_config().request.name; }
   void log_membership_change();
   void observe_arrivals(const Append& message);
+  /// `peer` may soon serve units whose arrival it has not observed.
+  void report_arrivals(NodeId peer);
   /// Stops the leader's work as soon as the replica no longer leads its term, before it can append again.
   void follow_role();
   void continue_rebuild();

@@ -276,7 +276,7 @@ class Merger::Impl {
     if (is_known) return;
     if (link.get_peer_role() == Role::merger) {
       is_known = dispatch_frame<VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer,
-                                RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply>(
+                                RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply, ArrivalReport>(
           frame, [&](auto message) { handle_replication(link.get_peer(), std::move(message)); });
     } else if (ProcessorPool* pool = find_pool(link)) {
       is_known =

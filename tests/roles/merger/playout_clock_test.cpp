@@ -81,6 +81,22 @@ TEST_F(PlayoutArrivalTest, LaggingAudioOfABacklogKeepsItsDelay) {
             (1900ms + audio_lag + playout_delay - 3s) / 1ms);
 }
 
+TEST_F(PlayoutArrivalTest, LateUnitsOfABacklogDoNotInheritTheEarlierOffset) {
+  const auto make_record = [](Duration timestamp) {
+    return UnitRecord{Position{},
+                      {.source = Source::video, .timestamp = SourceTime(timestamp), .duration_us = 20'000}};
+  };
+  PlayoutClock clock;
+  for (Duration time{}; time <= 2s; time += 20ms)
+    clock.observe_record(config, make_record(time), Instant(time));
+  clock.observe_old_record(make_record(2020ms), Instant(3s));
+  clock.observe_old_record(ArrivalRecord{.shift = 980ms}, Instant(3s));
+  for (Duration time = 2040ms; time <= 3s; time += 20ms)
+    clock.observe_old_record(make_record(time), Instant(3s));
+  for (const Duration timestamp : {2020ms, 2500ms})
+    EXPECT_EQ(clock.compute_hold_time(SourceTime(timestamp), playout_delay, Instant(3s)), playout_delay);
+}
+
 TEST_F(PlayoutArrivalTest, StallWithDroppedFramesIsHidden) {
   add_units(Source::audio, 20ms);
   add_units(Source::video, 40ms, 0s, 4300ms);

@@ -24,14 +24,35 @@ class EnforcedDelayTest : public ScriptedRunTest {
     run_for(playout_delay + 1s);
   }
 
-  void send_burst_after_pause() {
+  void send_burst_after_pause(Duration pause_duration = 3s, Duration run_duration = 1s) {
     // 30 bundles per second, and a margin for those that have no frame.
     burst_bundle = get_live_viewer().end_bundles.begin()->second + 30 * (playout_delay / 1s) + 15;
     get_workload().get_publisher_host().pause();
-    run_for(3s);
+    run_for(pause_duration);
     get_workload().get_publisher_host().resume();
     burst_time = run->get_simulation().get_time();
-    run_for(1s);
+    run_for(run_duration);
+  }
+
+  void restart_nodes(const std::vector<SimulatedNode*>& nodes) {
+    for (SimulatedNode* node : nodes) SimulatedCluster::kill_node(*node);
+    for (SimulatedNode* node : nodes) get_cluster().start_node(*node);
+  }
+
+  void expect_delayed_burst_at_new_viewer() {
+    std::optional<Duration> release_time;
+    const Viewer viewer(get_workload().get_viewer_host(),
+                        {.addresses = get_cluster().list_client_addresses(Role::edge),
+                         .channel = "news",
+                         .cursor = Cursor{ChannelId{1}, burst_bundle}},
+                        {.on_bundle = [&](const Bundle&) {
+                          if (!release_time) release_time = run->get_simulation().get_time();
+                        }});
+    run_for(playout_delay + 2s);
+    const Duration delay = release_time.value() - burst_time;
+    EXPECT_GE(delay / 1ms, (playout_delay - 120ms) / 1ms);
+    EXPECT_LT(delay / 1ms, (playout_delay + 300ms) / 1ms);
+    finish_run();
   }
 
   /// The burst's first bundle ends the viewer's longest gap.
@@ -64,21 +85,33 @@ TEST_F(EnforcedDelayTest, NextLeaderHoldsTheBurstForTheWholeDelay) {
 
 TEST_F(EnforcedDelayTest, RestartedMergersHoldTheBurstForTheWholeDelay) {
   send_burst_after_pause();
-  std::vector<SimulatedNode*> nodes = list_replicas();
-  std::ranges::copy(get_cluster().list_nodes(Role::edge), std::back_inserter(nodes));
-  for (SimulatedNode* node : nodes) SimulatedCluster::kill_node(*node);
-  for (SimulatedNode* node : nodes) get_cluster().start_node(*node);
-  std::optional<Duration> release_time;
-  const Viewer viewer(get_workload().get_viewer_host(),
-                      {.addresses = get_cluster().list_client_addresses(Role::edge),
-                       .channel = "news",
-                       .cursor = Cursor{get_workload().get_current_incarnation(), burst_bundle}},
-                      {.on_bundle = [&](const Bundle&) {
-                        if (!release_time) release_time = run->get_simulation().get_time();
-                      }});
+  restart_nodes(list_replicas());
+  restart_nodes(get_cluster().list_nodes(Role::edge));
+  expect_delayed_burst_at_new_viewer();
+}
+
+TEST_F(EnforcedDelayTest, FollowerThatHasCaughtUpHoldsTheBurstForTheWholeDelay) {
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  get_network().isolate_host(replicas.back()->host);
+  run_for(100ms);
+  send_burst_after_pause(900ms, 100ms);
+  // Otherwise the follower reads the burst from its socket, as new entries.
+  get_network().reset_connections(replicas.back()->host);
+  get_network().heal_partitions();
+  run_for(1s);
+  ASSERT_EQ(list_replicas(), replicas);
+  erase_disks({replicas[0], replicas[1]});
+  restart_nodes(get_cluster().list_nodes(Role::edge));
+  expect_delayed_burst_at_new_viewer();
+}
+
+TEST_F(EnforcedDelayTest, RestartedMergersAddNoGapToARepeatedBurst) {
+  for (Duration time{}; time < playout_delay; time += 500ms) send_burst_after_pause(300ms, 200ms);
+  restart_nodes(list_replicas());
+  restart_nodes(get_cluster().list_nodes(Role::edge));
   run_for(playout_delay + 2s);
-  const Duration delay = release_time.value() - burst_time;
-  if (delay < playout_delay - 120ms) GTEST_SKIP() << "known issue: the burst has delay_ms=" << delay / 1ms;
+  expect_live_viewer(800ms);
+  finish_run();
 }
 
 TEST_F(EnforcedDelayTest, DelayHidesALeaderFailover) {
