@@ -231,6 +231,8 @@ void ChannelWorkload::record_node_faults() {
 }
 
 bool ChannelWorkload::is_node_available(const SimulatedNode& node) const {
+  // No fault is sampled while a restarted publisher waits to be accepted.
+  if (node.start_time > 0us && simulation_.get_time() - node.start_time <= min_available_time) return false;
   const auto fault = last_fault_times_.find(node.host.get_name());
   return fault == last_fault_times_.end() || simulation_.get_time() - fault->second > min_available_time;
 }

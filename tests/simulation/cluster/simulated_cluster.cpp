@@ -69,6 +69,7 @@ void SimulatedCluster::start_node(SimulatedNode& node) {
   if (node.role == Role::merger)
     restart_overlaps_.record_start(node.data.id, list_merger_disks(), simulation_.get_time());
   node.process = std::make_unique<SimulatedProcess>();
+  node.start_time = simulation_.get_time();
   if (node.role != Role::coordinator) {
     DirectoryClientOptions options{
         .self_id = node.data.id,

@@ -61,6 +61,8 @@ struct SimulatedNode {
   std::unique_ptr<SimulatedProcess> process;
   /// The node never starts again.
   bool is_retired = false;
+  /// Of the latest process, in simulated time.
+  Duration start_time{};
 
   std::string get_peer_address() const { return host.get_name() + ":7000"; }
   std::string get_client_address() const { return host.get_name() + ":7001"; }
