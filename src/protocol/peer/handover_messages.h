@@ -52,6 +52,8 @@ struct CarriedUnits {
   /// The session's offset, once a unit is acknowledged.
   std::optional<Duration> timestamp_offset;
   std::optional<SessionChange> session_change;
+  /// The leader has committed the end of the stream at `end_sequence`.
+  bool is_ended = false;
 };
 
 }  // namespace tracksplit

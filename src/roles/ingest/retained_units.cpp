@@ -17,6 +17,7 @@ void RetainedUnits::add_unit(Unit unit, const PublishProgress& progress) {
 
 void RetainedUnits::apply_progress(const InputProgress& message) {
   end_sequence_ = message.progress.next_sequence;
+  is_ended_ = message.progress.is_ended;
   // A connection has no unit before its first progress.
   if (!first_sequence_) first_sequence_ = end_sequence_;
   for (; !units_.empty(); units_.pop_front()) {
@@ -44,7 +45,8 @@ CarriedUnits RetainedUnits::create_message(ChannelId channel, const PublisherSes
           .first_sequence = first_sequence_.value_or(end_sequence_),
           .end_sequence = end_sequence_,
           .timestamp_offset = timestamp_offset_,
-          .session_change = session_change_};
+          .session_change = session_change_,
+          .is_ended = is_ended_};
 }
 
 }  // namespace tracksplit

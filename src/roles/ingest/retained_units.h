@@ -32,6 +32,7 @@ class RetainedUnits {
   PerSource<uint64_t> end_sequence_;
   std::optional<Duration> timestamp_offset_;
   std::optional<SessionChange> session_change_;
+  bool is_ended_ = false;
 };
 
 }  // namespace tracksplit

@@ -86,7 +86,7 @@ bool add_carried_units(CarriedUnitList& carried, CarriedUnits message) {
     // A salvage that is being served must not lose units when their connection closes.
     raise_sequences(message.end_sequence, previous->end_sequence);
     const auto get_key = [](const Unit& unit) { return std::pair(unit.source, unit.sequence); };
-    if (message.end_sequence == previous->end_sequence &&
+    if (message.end_sequence == previous->end_sequence && (previous->is_ended || !message.is_ended) &&
         std::ranges::equal(previous->units, message.units, {}, get_key, get_key))
       return false;
     carried.erase(previous);
@@ -96,7 +96,7 @@ bool add_carried_units(CarriedUnitList& carried, CarriedUnits message) {
   return true;
 }
 
-void append_carried_units(const CarriedUnitList& carried, InputState input, LogIndex next_index,
+bool append_carried_units(const CarriedUnitList& carried, InputState input, LogIndex next_index,
                           UnitWindows& units) {
   while (true) {
     const CarriedSession session = collect_session(carried, input.session_id);
@@ -107,9 +107,9 @@ void append_carried_units(const CarriedUnitList& carried, InputState input, LogI
       if (input.has_session_offset) append_connection(session, *message, input, next_index, units);
     }
     const CarriedUnits* successor = session.successor;
-    if (successor == nullptr || get_next_sequences(input) != session.end_sequence ||
-        input.has_replaced_session(successor->session_id))
-      return;
+    if (get_next_sequences(input) != session.end_sequence) return false;
+    if (successor == nullptr) return std::ranges::any_of(session.connections, &CarriedUnits::is_ended);
+    if (input.has_replaced_session(successor->session_id)) return false;
     input.apply_record(SessionRecord{successor->session_id, successor->session_change->first_sequence});
   }
 }

@@ -14,8 +14,9 @@ bool add_carried_units(CarriedUnitList& carried, CarriedUnits message);
 
 /// Appends the units of `carried` that continue a log, as its leader would have logged them from `next_index`
 /// on. `input` and `units` are the state at the log's end. It stops at the first unit that follows an unknown
-/// one or would be rejected, so that the result is a prefix of the leader's log.
-void append_carried_units(const CarriedUnitList& carried, InputState input, LogIndex next_index,
+/// one or would be rejected, so that the result is a prefix of the leader's log. Returns true if it reaches
+/// the committed end of the stream.
+bool append_carried_units(const CarriedUnitList& carried, InputState input, LogIndex next_index,
                           UnitWindows& units);
 
 }  // namespace tracksplit

@@ -102,9 +102,10 @@ bool LastCopyReader::publish(const ChannelEntry& entry) {
   // No leader has logged the operator's end. Unless this copy is known to be complete, viewers wait for one.
   const bool is_complete_at_operator_end =
       entry.is_ended_by_operator && !lacks_units && entry.acknowledged_end != TimelineEnd{};
+  has_carried_end_ = !has_stream_end_ && outputs_.has_carried_end();
   std::optional<EndRelease> live_salvage_end;
   if (entry.has_lost_majority ||
-      ((has_stream_end_ || is_complete_at_operator_end) && !entry.is_interrupted)) {
+      ((has_stream_end_ || has_carried_end_ || is_complete_at_operator_end) && !entry.is_interrupted)) {
     live_salvage_end = end;
   } else if (entry.is_interrupted || entry.state == ChannelState::live) {
     live_salvage_end = EndRelease{true};

@@ -22,7 +22,8 @@ class LastCopyReader {
   /// A follower may not know of the commit, but its leader had the entry too. `led_term` is the last term
   /// that this replica has led.
   bool has_replicated_stream_end(Term led_term) const {
-    return has_stream_end_ && (end_entry_.index <= log_.get_commit_index() || end_entry_.term != led_term);
+    return has_carried_end_ ||
+           (has_stream_end_ && (end_entry_.index <= log_.get_commit_index() || end_entry_.term != led_term));
   }
   /// The log has changed since this reader was created, so its salvage may lack units.
   bool is_outdated() const { return log_.get_last_entry() != last_entry_; }
@@ -43,6 +44,8 @@ class LastCopyReader {
   /// No merger can read the entry at `next_index_`, so the salvage ends before it.
   bool has_damage_ = false;
   bool has_stream_end_ = false;
+  /// See OutputStreams::has_carried_end. Only live viewers get that end.
+  bool has_carried_end_ = false;
   EntryId end_entry_;
   FrameLoader frames_;
   std::vector<Unit> packets_;

@@ -66,8 +66,9 @@ bool LiveSalvageReader::read_units() {
       if (position == units_.video.get_end()) units_.video.push_back(frame);
     }
     frames_ = {};
-    if (carried_units_ != nullptr && next_index_ > log_.get_last_index())
-      append_carried_units(*carried_units_, input_, next_index_, units_);
+    if (carried_units_ != nullptr && next_index_ > log_.get_last_index() &&
+        append_carried_units(*carried_units_, input_, next_index_, units_))
+      gap_until_ = {SourceTime::max(), SourceTime::max()};
     remaining_ = find_remaining_units(progress_, std::exchange(units_, {}), gap_until_, origin_);
     log_state_ = get_log_state();
   }

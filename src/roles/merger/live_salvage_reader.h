@@ -36,6 +36,10 @@ class LiveSalvageReader {
   std::vector<Release> build_extension(uint64_t unit_count, BundleIndex start, bool is_final) const;
   /// Returns the first bundle of the units that build_extension omits unless `is_final`, or zero.
   BundleIndex find_tail_start(uint64_t unit_count) const;
+  /// The log or the carried units have a committed end.
+  bool has_ended() const {
+    return gap_until_.video == SourceTime::max() && gap_until_.audio == SourceTime::max();
+  }
   /// The log has more than `unit_count` units and no committed end, so build_extension may omit the last
   /// ones.
   bool needs_end(uint64_t unit_count) const { return unit_count < remaining_->units.size() && !has_ended(); }
@@ -47,9 +51,6 @@ class LiveSalvageReader {
 
   LogState get_log_state() const {
     return {log_.get_last_entry(), log_.get_commit_index(), log_.get_base_index()};
-  }
-  bool has_ended() const {
-    return gap_until_.video == SourceTime::max() && gap_until_.audio == SourceTime::max();
   }
   void add_entries(const EncodedEntries& entries);
   /// Returns the units from `first_index` to `end_index`, after the references of their first frame.

@@ -294,6 +294,14 @@ void OutputStreams::send_live_salvage(Subscription& subscription, OutputEnded en
   send_end(subscription, end);
 }
 
+bool OutputStreams::has_carried_end() {
+  if (carried_units_ == nullptr || std::ranges::none_of(*carried_units_, &CarriedUnits::is_ended))
+    return false;
+  if (end_reader_ && end_reader_->is_outdated()) end_reader_.reset();
+  if (!end_reader_) end_reader_.emplace(log_, first_salvage_bundle, carried_units_, request_flush_);
+  return end_reader_->read_units() && end_reader_->has_ended();
+}
+
 void OutputStreams::send_end(Subscription& subscription, OutputEnded message) const {
   message.stream = subscription.stream;
   message.is_truncated = is_truncated_;

@@ -56,8 +56,12 @@ class OutputStreams {
   /// For the leader of an interrupted log, which is about to commit the EndRecord.
   void set_end_expected(bool is_expected) { is_end_expected_ = is_expected; }
   void set_carried_units(const std::shared_ptr<const CarriedUnitList>& units) {
-    if (std::exchange(carried_units_, units) != units) live_salvages_.clear();
+    if (std::exchange(carried_units_, units) == units) return;
+    live_salvages_.clear();
+    end_reader_.reset();
   }
+  /// The carried units continue the log up to the committed end of its stream. False while the log is read.
+  bool has_carried_end();
 
   /// The log lacks units that no other copy has, so viewers get an error in place of the end.
   void set_truncated(bool is_truncated) { is_truncated_ = is_truncated; }
@@ -120,6 +124,8 @@ class OutputStreams {
   std::shared_ptr<const CarriedUnitList> carried_units_;
   /// By origin.
   std::map<BundleIndex, LiveSalvageReader> live_salvages_;
+  /// For has_carried_end. Its origin is beyond the log.
+  std::optional<LiveSalvageReader> end_reader_;
 };
 
 }  // namespace tracksplit

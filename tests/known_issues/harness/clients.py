@@ -173,7 +173,6 @@ class Publisher(ReconnectingClient):
         self.captured, self.sent, self.settled = [0, 0], [0, 0], [0, 0]
         self.unsettled_units = deque()
         self.is_ending = False
-        self.is_source_muted = [False, False]
         self.is_send_paused = False
         self.capture_task = None
         self.add_event("session", self.tag, vars(settings).copy(), is_backup)
@@ -353,8 +352,6 @@ class Publisher(ReconnectingClient):
                 await asyncio.sleep(delay_s)
             if self.outcome or self.is_ending:
                 return
-            if self.is_source_muted[source]:
-                continue
             flags, size = 0, random.randint(60, 160)
             if source == VIDEO:
                 size = int(settings.video_kbps * intervals[VIDEO] / 8000 * random.uniform(0.4, 1.1)) + 16

@@ -124,6 +124,15 @@ TEST_F(CarriedUnitsTest, TakeoverSkipsTheRejectedUnitsInFlight) {
   EXPECT_EQ(append_connections({closed_connection, message}), std::pair(1UL, 2UL));
 }
 
+TEST_F(CarriedUnitsTest, EndCountsOnlyAfterAllUnits) {
+  CarriedUnits message = takeover;
+  message.is_ended = true;
+  EXPECT_FALSE(append_carried_units({message}, input, LogIndex{10}, units));
+  EXPECT_TRUE(append_carried_units({closed_connection, message}, input, LogIndex{10}, units));
+  units = {};
+  EXPECT_FALSE(append_carried_units({closed_connection, takeover}, input, LogIndex{10}, units));
+}
+
 TEST_F(CarriedUnitsTest, MessageOfAClosedConnectionRemovesNoUnit) {
   CarriedUnits open_connection = closed_connection;
   open_connection.end_sequence = {1, 4};

@@ -89,6 +89,18 @@ TEST_P(LaggingReplicaTest, LiveViewerGetsEveryUnitAfterATakeover) {
   finish_with_majority();
 }
 
+TEST_P(LaggingReplicaTest, LiveViewerGetsEveryUnitAndTheEnd) {
+  start_lag();
+  reconnect_publisher();
+  run_for(300ms);
+  get_workload().end_stream();
+  for (int count = 0; count < 100 && !get_workload().is_publisher_finished(); ++count) run_for(2ms);
+  ASSERT_TRUE(get_workload().is_publisher_finished());
+  expect_every_unit_without_majority();
+  EXPECT_TRUE(get_live_viewer().is_finished);
+  finish_with_majority();
+}
+
 TEST_P(LaggingReplicaTest, TakeoverAndReconnectKeepThePlayoutDelay) {
   plan.workloads.front().request.playout_delay = 3s;
   start_lag();
