@@ -168,8 +168,10 @@ void InputStream::open_input(Link& link, const OpenInput& message) {
     if (link.get_peer_version() >= SessionChange::min_protocol_version)
       session_change = describe_session_change(message);
     append_(SessionRecord{session.id, session.first_sequence});
-    // A backup probably lacks the same source, and waiting for that would stall the output.
-    if (!message.is_backup) activity_.video.silence = activity_.audio.silence = 0us;
+    // A backup probably lacks a source that has long been silent, and waiting for it would stall the output.
+    for (const Source source : all_sources) {
+      if (!message.is_backup || activity_[source].silence <= start_timeout) activity_[source].silence = 0us;
+    }
   }
 
   std::optional<Publisher> previous =
@@ -498,10 +500,16 @@ Duration InputStream::get_silence_timeout(Source source) const {
   const auto& previous = timeline_.previous_end.last_timestamps;
   const std::optional<SourceTime> running_end = previous[get_other_source(source)];
   const bool is_continued = input_.session_id == timeline_.session_id;
-  const bool was_silent = running_end && previous[source] < *running_end - silence_timeout;
-  const bool has_started = input_.sources[source].next_sequence > 0;
+  const bool was_silent = is_continued && running_end && previous[source] < *running_end - silence_timeout;
+  const bool has_started =
+      is_continued && timeline_.is_continuation && input_.sources[source].next_sequence > 0;
+  // The encoder of a backup is already running, and so are the viewers of the session that it replaces.
+  const bool is_backup_takeover =
+      publisher_->is_backup &&
+      (timeline_.floor ||
+       (!input_.replaced_session_ids.empty() && input_.sources[source].get_end_time() != SourceTime::min()));
   // A gap ends the wait for the reference frames.
-  if (!is_continued || !(was_silent || has_started) || runtime_.now() < publisher_->reference_deadline)
+  if (!(was_silent || has_started || is_backup_takeover) || runtime_.now() < publisher_->reference_deadline)
     return start_timeout;
   // The silence continues from the previous incarnation until a unit arrives, even a rejected one.
   return was_silent && activity_[source].last_arrival_time == Instant() ? 0us : silence_timeout;

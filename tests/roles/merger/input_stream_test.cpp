@@ -191,6 +191,32 @@ TEST_F(PausedInputTest, SourceStaysSilentAtALeaderChange) {
   expect_gap_after_leader_change();
 }
 
+/// A session replaces one that had both sources, and sends only video.
+class SingleSourceTakeoverTest : public PausedInputTest {
+ protected:
+  /// Returns how long the video waits for the first gap of the audio.
+  Duration measure_stall(const OpenInput& takeover) {
+    queue_unit(Source::audio, 0s);
+    send_frame(0s, unit_flags::keyframe);
+    input->close_all(link);
+    tick_for(1s);
+    input->handle_message(link, takeover);
+    next_sequence = {};
+    Duration stall{};
+    for (; stall < 10s && get_input().sources.audio.gap_until <= SourceTime(); stall += 100ms)
+      send_frame(stall, unit_flags::keyframe);
+    return stall;
+  }
+};
+
+TEST_F(SingleSourceTakeoverTest, BackupHasTheSilenceTimeoutOfARunningSource) {
+  EXPECT_NEAR(measure_stall({.session = {.id = 2}, .is_backup = true}) / 1ms, 1100, 100);
+}
+
+TEST_F(SingleSourceTakeoverTest, RestartedEncoderHasTimeToStartItsOtherSource) {
+  EXPECT_NEAR(measure_stall({.session = {.id = 2}}) / 1ms, 3100, 100);
+}
+
 TEST_F(PausedInputTest, PauseOfTheLeaderIsNoPauseOfThePublisher) {
   send_frame(0s, unit_flags::keyframe);
   host.pause();
