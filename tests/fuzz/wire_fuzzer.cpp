@@ -63,8 +63,8 @@ constexpr auto all_message_checks = message_checks<
     RecoveryAnswer, RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply, ArrivalReport, WatchLeader,
     UnwatchLeader, LeaderNotice, CloseStream, OpenInput, InputUnit, EndInput, InputProgress, Subscribe,
     ReportAudience, SubscribeAccepted, VideoPart, AudioPart, OutputEnded, SwitchServer, ServerBusy, MergerLag,
-    ReferenceFrame, InterruptedSession, CarriedUnits, SessionChange, ReportActivity, RepeatActivity,
-    ReportUnreachable, EventQuery, EventPage, LogEntry>;
+    ReferenceFrame, InterruptedSession, CarriedUnits, FetchCarriedUnits, SessionChange, ReportActivity,
+    RepeatActivity, ReportUnreachable, EventQuery, EventPage, LogEntry>;
 
 /// Returns the frames of `stream`, encoded again, and the text of the error that ended it.
 std::string split_stream(const Bytes& stream, size_t read_size) {

@@ -56,4 +56,12 @@ struct CarriedUnits {
   bool is_ended = false;
 };
 
+/// From a leader whose log lacks acknowledged units, to the other replicas. They answer with the CarriedUnits
+/// that they hold.
+struct FetchCarriedUnits {
+  static constexpr MessageType type = 367;
+  static constexpr uint16_t min_protocol_version = 4;
+  ChannelId channel = ChannelId::none;
+};
+
 }  // namespace tracksplit

@@ -114,4 +114,27 @@ bool append_carried_units(const CarriedUnitList& carried, InputState input, LogI
   }
 }
 
+std::vector<UnitRecord> list_carried_records(const CarriedUnitList& carried, const MergeState& state,
+                                             const PerSource<std::optional<SourceTime>>& last_timestamps) {
+  const UnitWindows& logged_units = state.get_buffers().get_units();
+  UnitWindows units;
+  PerSource<Position> next;
+  for (const Source source : all_sources) {
+    next[source] = logged_units[source].get_end();
+    units[source] = SlidingWindow<LoggedUnit, Position>(logged_units[source].get_first());
+    while (units[source].get_end() < next[source])
+      units[source].push_back(LoggedUnit(logged_units[source][units[source].get_end()]));
+  }
+  append_carried_units(carried, state.get_input(), state.get_next_index(), units);
+  std::vector<UnitRecord> records;
+  for (LogIndex index = state.get_next_index();; ++index) {
+    const bool is_video = units.video.contains(next.video) && units.video[next.video].index == index;
+    const Source source = is_video ? Source::video : Source::audio;
+    if (!units[source].contains(next[source])) return records;
+    const Unit& unit = units[source][next[source]].unit;
+    if (unit.timestamp > last_timestamps[source]) return records;
+    records.push_back({next[source]++, unit});
+  }
+}
+
 }  // namespace tracksplit

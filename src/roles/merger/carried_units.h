@@ -1,6 +1,6 @@
 #pragma once
 
-#include "channel/merge/input_state.h"
+#include "channel/merge/merge_state.h"
 #include "channel/merge/pairing.h"
 #include "protocol/peer/handover_messages.h"
 
@@ -18,5 +18,9 @@ bool add_carried_units(CarriedUnitList& carried, CarriedUnits message);
 /// the committed end of the stream.
 bool append_carried_units(const CarriedUnitList& carried, InputState input, LogIndex next_index,
                           UnitWindows& units);
+
+/// Returns the records of the units of `carried` up to `last_timestamps` that continue the log of `state`.
+std::vector<UnitRecord> list_carried_records(const CarriedUnitList& carried, const MergeState& state,
+                                             const PerSource<std::optional<SourceTime>>& last_timestamps);
 
 }  // namespace tracksplit

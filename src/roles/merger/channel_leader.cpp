@@ -38,6 +38,26 @@ void ChannelLeader::follow_entry(const ChannelEntry& entry) {
   outputs_.set_truncated(lacks_acknowledged_units(entry, {video.last_timestamp, audio.last_timestamp}));
 }
 
+bool ChannelLeader::needs_carried_units(const ChannelEntry& entry) const {
+  const auto& [video, audio] = state_.get_input().sources;
+  return entry.is_interrupted && !state_.get_input().is_ended &&
+         lacks_acknowledged_units(entry, {video.last_timestamp, audio.last_timestamp});
+}
+
+void ChannelLeader::log_carried_units(const CarriedUnitList& carried, const ChannelEntry& entry,
+                                      bool accepts_part) {
+  apply_replica_entries();
+  std::vector<UnitRecord> records =
+      list_carried_records(carried, state_, entry.acknowledged_end.last_timestamps);
+  const auto& [video, audio] = state_.get_input().sources;
+  PerSource<std::optional<SourceTime>> last_timestamps{video.last_timestamp, audio.last_timestamp};
+  for (const UnitRecord& record : records) last_timestamps[record.unit.source] = record.unit.timestamp;
+  const bool is_truncated = lacks_acknowledged_units(entry, last_timestamps);
+  if (is_truncated && !accepts_part) return;
+  for (UnitRecord& record : records) append(std::move(record));
+  outputs_.set_truncated(is_truncated);
+}
+
 void ChannelLeader::prefetch(const ChannelAccess& access, size_t depth) const {
   using Kind = ChannelAccess::Kind;
   const LeaseTable& leases = leases_.get_table();

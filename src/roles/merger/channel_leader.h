@@ -42,6 +42,10 @@ class ChannelLeader {
   void prefetch(const ChannelAccess& access, size_t depth) const;
 
   void follow_entry(const ChannelEntry& entry);
+  /// For an interrupted log that has not ended. Both disks of those units were rolled back.
+  bool needs_carried_units(const ChannelEntry& entry) const;
+  /// Logs the acknowledged units of `carried` that the log lacks, if they are complete or `accepts_part`.
+  void log_carried_units(const CarriedUnitList& carried, const ChannelEntry& entry, bool accepts_part);
   /// Logs and scatters what has arrived. Returns false if a replay is waiting for its link.
   bool process_input(bool can_admit);
   /// Call it periodically.

@@ -5,6 +5,8 @@
 
 #include <ranges>
 
+#include "channel/replication/quorum.h"
+
 namespace tracksplit {
 namespace {
 
@@ -82,6 +84,29 @@ void HostedChannel::handle_carried_units(CarriedUnits message) {
   set_carried_units(std::make_shared<CarriedUnitList>(std::move(carried)));
 }
 
+void HostedChannel::send_carried_units(Link& link) const {
+  if (carried_units_ == nullptr) return;
+  for (const CarriedUnits& message : *carried_units_) link.send(message);
+}
+
+bool HostedChannel::restore_acknowledged_units() {
+  const ChannelEntry* entry = directory_.find_channel(get_id());
+  if (entry == nullptr || !leader_->needs_carried_units(*entry)) return true;
+  const Instant now = replica_context_.runtime.get_observed_time();
+  if (!fetch_deadline_) {
+    fetch_deadline_ = now + default_timing.get_reply_timeout();
+    for (const NodeId peer : list_members(replica_.get_log().get_membership())) {
+      Link* link = peer != directory_.get_self_id() ? replica_context_.peers.get_link(peer) : nullptr;
+      if (link != nullptr && link->is_up() &&
+          link->get_peer_version() >= FetchCarriedUnits::min_protocol_version)
+        link->send(FetchCarriedUnits{get_id()});
+    }
+  }
+  const bool is_overdue = now >= *fetch_deadline_;
+  if (carried_units_ != nullptr) leader_->log_carried_units(*carried_units_, *entry, is_overdue);
+  return is_overdue || !leader_->needs_carried_units(*entry);
+}
+
 void HostedChannel::set_carried_units(std::shared_ptr<const CarriedUnitList> units) {
   carried_units_ = std::move(units);
   if (OutputStreams* outputs = get_outputs()) outputs->set_carried_units(carried_units_);
@@ -98,6 +123,7 @@ void HostedChannel::follow_role() {
   previous_led_term_ = std::exchange(led_term_, Term{});
   rebuild_ = nullptr;
   leader_ = nullptr;
+  fetch_deadline_.reset();
   if (std::exchange(report_, std::nullopt)) directory_.withdraw_report(get_id());
 }
 
@@ -135,15 +161,18 @@ void HostedChannel::handle_tick() {
   driver_.handle_tick();
   follow_role();
   orphan_reporter_.handle_tick(replica_, directory_, replica_context_.runtime.get_observed_time());
-  if (carried_units_ != nullptr && replica_.has_live_leader() &&
-      replica_context_.runtime.get_observed_time() >= carried_units_deadline_)
-    set_carried_units(nullptr);
+  if (carried_units_ != nullptr) {
+    const Instant now = replica_context_.runtime.get_observed_time();
+    // The next leader may fetch them.
+    if (!replica_.has_live_leader()) carried_units_deadline_ = now + default_timing.close_timeout;
+    if (now >= carried_units_deadline_) set_carried_units(nullptr);
+  }
   if (leader_ == nullptr) return;
   log_membership_change();
   leader_->get_leases().handle_tick(replica_.get_commit_index());
   leader_->get_input().handle_tick();
   leader_->retain_frames(directory_);
-  if (is_stopping_) leader_->get_input().end_stream();
+  if (is_stopping_ && restore_acknowledged_units()) leader_->get_input().end_stream();
   report_to_coordinator();
 }
 

@@ -38,6 +38,7 @@ class HostedChannel {
   /// A later incarnation continues this one's timeline.
   void handle_successor() { timeline_reporter_.start_reporting(); }
   void handle_carried_units(CarriedUnits message);
+  void send_carried_units(Link& link) const;
   /// `entry` does not list this node. Returns false if it may predate the placement that did.
   bool is_removed_by(const ChannelEntry& entry) const {
     return entry.placement_version > replica_.get_log().get_state().created_placement_version &&
@@ -99,6 +100,8 @@ class HostedChannel {
   void follow_role();
   void continue_rebuild();
   void publish_last_copy();
+  /// Returns false while the leader waits for the acknowledged units that its log lacks.
+  bool restore_acknowledged_units();
   void set_carried_units(std::shared_ptr<const CarriedUnitList> units);
   void report_to_coordinator();
   void send_report(const ChannelReport& report);
@@ -117,6 +120,8 @@ class HostedChannel {
   std::shared_ptr<const CarriedUnitList> carried_units_;
   /// In observed time. From then on, a leader makes `carried_units_` unnecessary.
   Instant carried_units_deadline_;
+  /// In observed time. Set once the leader of this term has sent FetchCarriedUnits.
+  std::optional<Instant> fetch_deadline_;
 
   Term led_term_{};
   Term previous_led_term_{};

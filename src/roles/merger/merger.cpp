@@ -277,7 +277,9 @@ class Merger::Impl {
     if (link.get_peer_role() == Role::merger) {
       is_known = dispatch_frame<VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer,
                                 RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply, ArrivalReport>(
-          frame, [&](auto message) { handle_replication(link.get_peer(), std::move(message)); });
+                     frame, [&](auto message) { handle_replication(link.get_peer(), std::move(message)); }) ||
+                 dispatch_frame<CarriedUnits, FetchCarriedUnits>(
+                     frame, [&](auto message) { handle_stream(link, std::move(message)); });
     } else if (ProcessorPool* pool = find_pool(link)) {
       is_known =
           dispatch_frame<LeaseAccepted, LeaseRefused, LeaseWarm>(
@@ -357,6 +359,11 @@ class Merger::Impl {
   void handle_stream(Link& /*link*/, CarriedUnits message) {
     if (HostedChannel* channel = channels_.find_channel_for_update(message.channel))
       channel->handle_carried_units(std::move(message));
+  }
+
+  void handle_stream(Link& link, const FetchCarriedUnits& message) {
+    if (const HostedChannel* channel = channels_.find_channel_for_update(message.channel))
+      channel->send_carried_units(link);
   }
 
   void handle_stream(Link& link, const MergerCutoff& message) {

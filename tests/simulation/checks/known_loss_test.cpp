@@ -40,11 +40,12 @@ TEST_F(KnownLossTest, IncompleteLastCopyEndsWithAnErrorIfThePublisherAndTheInges
   EXPECT_EQ(output.error->code, ErrorCode::cursor_expired);
 }
 
-TEST_F(KnownLossTest, BackupsOfTwoMergersAreRestoredAtOnce) {
+TEST_F(KnownLossTest, BackupsOfTwoMergersAreRestoredWhileTheIngestRestarts) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
   const std::array backups{replicas[0]->data, replicas[1]->data};
   ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
   for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
+  restart_nodes(Role::ingest);
   get_network().heal_partitions();
   for (const size_t index : {0, 1}) {
     get_cluster().roll_back_node(*replicas[index], backups[index]);

@@ -205,6 +205,8 @@ TEST_F(UnitLossTest, LogOfTwoRolledBackDisksEndsWithAnError) {
   const std::array earlier_data{replicas[0]->data, replicas[1]->data};
   ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
   for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
+  // The ingest would otherwise supply the missing units.
+  restart_nodes(Role::ingest);
   get_network().heal_partitions();
   for (const size_t index : {0, 1}) {
     get_cluster().roll_back_node(*replicas[index], earlier_data[index]);
@@ -214,6 +216,32 @@ TEST_F(UnitLossTest, LogOfTwoRolledBackDisksEndsWithAnError) {
   get_workload().end_stream();
   run_for(3s);
   expect_error_after_surviving_units();
+}
+
+/// The parameter is how long the two mergers are down, in milliseconds.
+class DoubleRestoreTest : public UnitLossTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(DowntimeMs, DoubleRestoreTest, testing::Values(0, 400, 2000, 20'000));
+
+TEST_P(DoubleRestoreTest, LogRegainsTheUnitsThatTheIngestHasKept) {
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  const std::array backups{replicas[0]->data, replicas[1]->data};
+  ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
+  for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
+  get_network().heal_partitions();
+  run_for(GetParam() * 1ms);
+  for (const size_t index : {0, 1}) {
+    get_cluster().roll_back_node(*replicas[index], backups[index]);
+    get_cluster().start_node(*replicas[index]);
+  }
+  run_for(4s);
+  restart_nodes(Role::edge);
+  run_for(1s);
+  const Recording& output = add_viewer({first_incarnation, 0}, true);
+  run_for(2s);
+  ASSERT_TRUE(output.is_finished);
+  EXPECT_FALSE(output.error);
+  EXPECT_THAT(subtract_units(acknowledged_units, output.units), IsEmpty());
+  finish_run();
 }
 
 /// The parameter tells whether the other two replicas are erased instead of killed.
