@@ -9,5 +9,8 @@
 - **What remains:**
   - A plain viewer needs a new incarnation id for each jump of the index, and [two are reserved](bug-plain-viewer-skips-last-frames.md).
   - If the video lags and the cursor is already beyond the common bundles, the rest is audio. Only the missing frames tell how much of it the viewer has, and no running merger holds them. It is skipped rather than repeated.
+- **Why no edge or merger can fix that audio:** let the shorter log have a frame at 0 ms and a packet every 20 ms, and the longer one a further frame. If that frame is at 33 ms, the first two bundles end with the
+  packet at 40 ms; if it is at 60 ms, with that at 60 ms. The cursor and every running node's state are the same in both runs, so any answer skips a packet in one or repeats one in the other.
+  A fix needs the viewer's last timestamp in its request, which a cursor lacks. That change of the client protocol was not tried.
 - **Test:** `SalvageResumeTest` and `UnitLossTest.ViewerResumesInsideTheLiveSalvageOfAnEndedShowAfterItsQuorumHasReturned`. The second, and the first with a lag of 60 ms, were seen to fail without the fix.
   The new read of a changed log has no test of its own. `KnownLossTest.ViewerThatResumesBeyondTheFramesOfAShorterLogGetsTheLastAudio` is the expected failure.

@@ -24,6 +24,25 @@ TEST_F(KnownLossTest, LiveViewerGetsTheUnitsOfAnAbsentMajorityIfTheIngestFailsTo
     GTEST_SKIP() << "known issue: the viewer has skipped unit_count=" << skipped_units.size() << " units";
 }
 
+TEST_F(KnownLossTest, LiveSalvageHasTheCaptionsThatWereLateAtItsStart) {
+  const StageConfig fast = make_synthetic_stage_config({.delay = 20ms});
+  plan.cluster.policy.pipelines = {
+      make_synthetic_pipeline({fast, fast, make_synthetic_stage_config({.delay = 400ms}), fast})};
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  const Recording& recording = add_viewer({first_incarnation, 0}, false);
+  run_for(1s);
+  ASSERT_NO_FATAL_FAILURE(record_acknowledged_units());
+  for (const size_t index : {1, 2}) SimulatedCluster::kill_node(*replicas[index]);
+  run_for(4s);
+  ASSERT_THAT(subtract_units(acknowledged_units, recording.units), IsEmpty());
+  skipped_units = subtract_units(acknowledged_units, recording.captions);
+  std::erase_if(skipped_units, [](const auto& unit) { return unit.first == Source::video; });
+  // At most the packets of the stage's delay.
+  if (!skipped_units.empty() && skipped_units.size() <= 25)
+    GTEST_SKIP() << "known issue: the viewer lacks caption_count=" << skipped_units.size() << " captions";
+  EXPECT_THAT(skipped_units, IsEmpty());
+}
+
 TEST_F(KnownLossTest, IncompleteLastCopyEndsWithAnErrorIfThePublisherAndTheIngestFailToo) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
   ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());

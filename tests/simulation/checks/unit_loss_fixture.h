@@ -19,6 +19,8 @@ class UnitLossTest : public ScriptedRunTest {
   struct Recording {
     std::unique_ptr<Viewer> viewer;
     UnitSet units;
+    /// The packets whose caption has arrived, also as fallback.
+    UnitSet captions;
     bool is_finished = false;
     std::optional<Error> error;
     std::vector<Cursor> accepted_cursors;
@@ -49,6 +51,8 @@ class UnitLossTest : public ScriptedRunTest {
           EXPECT_TRUE(recording.units.emplace(output.unit.source, output.unit.sequence).second);
         }
       }
+      for (const OutputUnit& caption : bundle.audio.captions)
+        recording.captions.emplace(Source::audio, caption.unit.sequence);
       if (!recording.stops_in_salvage || bundle.index < first_live_salvage_bundle ||
           --recording.salvage_bundle_count > 0)
         return;
