@@ -88,6 +88,7 @@ void MergeState::apply_record(const Record& record, std::vector<Release>& releas
             outputs_.restart_video();
           } else if constexpr (std::is_same_v<Type, TermStartRecord>) {
             for (TrackLease& lease : leases_) lease.inherited_candidate = std::exchange(lease.candidate, {});
+            outputs_.enable_caption_waits(value.caption_waiting_outputs);
           } else if constexpr (std::is_same_v<Type, CheckpointRecord>) {
             input_.arrival_shift = {};
             checkpoint_index_ = index;

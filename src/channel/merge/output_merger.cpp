@@ -100,7 +100,8 @@ bool OutputMerger::is_releasable(const TrackBuffers& buffers, size_t output_inde
       buffers.get_watermark(output.audio_track) < end.audio) {
     return false;
   }
-  return (bundle != final_bundle_ && !output.waits_for_captions) || !output.caption_track ||
+  const bool waits_for_captions = std::ranges::count(progress_.caption_waiting_outputs, output_index) != 0;
+  return (bundle != final_bundle_ && !waits_for_captions) || !output.caption_track ||
          buffers.get_watermark(*output.caption_track) >= end.audio;
 }
 

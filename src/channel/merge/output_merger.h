@@ -47,6 +47,8 @@ struct OutputProgress {
   bool is_finished = false;
   /// Of the frame after the latest VideoRestartRecord.
   std::optional<Position> restart_position;
+  /// See TermStartRecord.
+  std::vector<uint8_t> caption_waiting_outputs;
 };
 
 /// Releases each output's bundles as the watermarks of that output's own tracks pass them.
@@ -72,6 +74,9 @@ class OutputMerger {
   void plan_bundles(const TrackBuffers& buffers, const InputState& input);
   /// The outputs have released all frames.
   void restart_video() { progress_.restart_position = progress_.slowest_positions.video; }
+  void enable_caption_waits(const std::vector<uint8_t>& output_indexes) {
+    if (!output_indexes.empty()) progress_.caption_waiting_outputs = output_indexes;
+  }
   void release_bundles(const TrackBuffers& buffers, std::vector<Release>& releases);
 
  private:

@@ -9,6 +9,15 @@ namespace {
 /// Gives the coordinator time to adopt a newly elected leader as the preferred one, which saves a transfer.
 constexpr Duration min_leadership_duration = 10 * control_timing.heartbeat_interval;
 
+TermStartRecord make_term_start(NodeId leader, const ChannelConfig& config) {
+  TermStartRecord record{leader};
+  for (size_t index = 0; index < config.outputs.size(); ++index) {
+    if (config.outputs[index].waits_for_captions)
+      record.caption_waiting_outputs.push_back(static_cast<uint8_t>(index));
+  }
+  return record;
+}
+
 }  // namespace
 
 bool lacks_second_disk(const ReplicaEnvironment& environment, const Membership& membership,
@@ -24,7 +33,7 @@ Leadership::Leadership(ReplicaEnvironment& environment, ReplicaLog& log, const P
       placement_(placement),
       replicator_(environment, log),
       start_time_(environment.now) {
-  log.append({log.get_state().term, TermStartRecord{environment.self}});
+  log.append({log.get_state().term, make_term_start(environment.self, log.get_config())});
 }
 
 size_t Leadership::count_complete_voters() const {

@@ -12,6 +12,9 @@ namespace tracksplit {
 struct TermStartRecord {
   static constexpr size_t base_field_count = 1;
   NodeId leader = NodeId::none;
+  /// The outputs with OutputConfig::waits_for_captions at the leader; it lasts for the rest of the log. A
+  /// coordinator of an earlier release drops that field, so the replicas' configurations can differ in it.
+  std::vector<uint8_t> caption_waiting_outputs;
 };
 
 /// In force from the moment that it is appended.

@@ -59,9 +59,8 @@ TEST(MergeState, LateCaptionsTravelInALaterBundle) {
 }
 
 TEST(MergeState, OutputThatWaitsForCaptionsHasEachInTheBundleOfItsAudio) {
-  ChannelConfig config = Log::make_config();
-  config.outputs[0].waits_for_captions = true;
-  Log log(config);
+  Log log;
+  log.append(TermStartRecord{.caption_waiting_outputs = {0}});
   add_media(log, 2);
   log.process_all({video_track, Log::denoise, Log::spanish, Log::french});
   EXPECT_THAT(log.get_bundles(0), IsEmpty());
@@ -69,6 +68,25 @@ TEST(MergeState, OutputThatWaitsForCaptionsHasEachInTheBundleOfItsAudio) {
   log.process_all();
   EXPECT_THAT(get_payloads(log.get_bundles(0).at(0).audio.captions), ElementsAre("captions0"));
   EXPECT_THAT(get_payloads(log.get_bundles(0).at(1).audio.captions), ElementsAre("captions1", "captions2"));
+}
+
+TEST(MergeState, ReplicaWhoseConfigurationLacksTheCaptionWaitReleasesTheSameBundles) {
+  ChannelConfig config = Log::make_config();
+  config.outputs[0].waits_for_captions = true;
+  Log log(config);
+  log.append(TermStartRecord{.caption_waiting_outputs = {0}});
+  const CheckpointRecord checkpoint = log.state.create_checkpoint();
+  const ChannelConfig replica_config = Log::make_config();
+  MergeState replica(replica_config, log.state.get_next_index(), checkpoint);
+  log.append(checkpoint);
+  log.append(TermStartRecord{});
+  add_media(log, 2);
+  log.process_all({video_track, Log::denoise, Log::spanish, Log::french});
+  ASSERT_THAT(log.get_bundles(0), IsEmpty());
+  std::vector<Release> releases;
+  for (const Record& record : std::span(log.records).subspan(to_integer(checkpoint.replay_from) - 1))
+    replica.apply_record(record, releases);
+  EXPECT_EQ(releases.size(), log.releases.size());
 }
 
 TEST(MergeState, VideoFallbackStartsWithItsRawReferences) {
