@@ -12,5 +12,5 @@
 
 - **Fix:** the last units form a *tail* (`SalvageTailId`). The merger names it at the end of the extension, and the edge continues there as with the second salvage of a shorter log. A still longer log extends the tail in turn.
 - **Cost:** one more subscription, and a second `BundlesSkipped` or `WatchAccepted`.
-- **What remains:** the HLS packager names its files by one salvage, so it reads no tail. A plain viewer has ids for one tail.
+- **What remains:** the HLS packager names its files by one salvage, so it reads no tail (expected failure: `NativeSessionTest.PackagerGetsTheTailOfALiveSalvage`). A plain viewer has ids for one tail.
 - **Test:** `SalvageTailTest`, seen to fail without the fix. The `sentences` seed that showed one skipped frame was not rerun, because seeds name a run only within one version.

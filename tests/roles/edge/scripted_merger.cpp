@@ -21,8 +21,12 @@ OutputUnit make_unit(ChannelId channel, Source source, BundleIndex index, const 
 }  // namespace
 
 Bundle ScriptedChannel::make_bundle(ChannelId channel, BundleIndex index, size_t output_index) {
-  const BundleIndex frame_index =
+  BundleIndex frame_index =
       index < first_live_salvage_bundle ? index : LiveSalvageId::find_output_bundle(index);
+  if (index >= SalvageTailId::first_bundle) {
+    const SalvageTailId id = SalvageTailId::decode_index(index);
+    frame_index = id.origin + id.previous_unit_count;
+  }
   const std::string label = std::to_string(to_integer(channel)) + "/" + std::to_string(index);
   return {
       .index = index,
@@ -72,7 +76,8 @@ void ScriptedMerger::send_live_salvage(Link& link, const Subscribe& request) {
   const StreamKey stream = request.stream;
   const BundleIndex first = *request.first_bundle;
   link.send(SubscribeAccepted{stream, first, MediaFormat::synthetic, ScriptedChannel::languages});
-  const auto [origin, bundle_count] = LiveSalvageId::decode_index(first);
+  const bool is_tail = first >= SalvageTailId::first_bundle;
+  const auto [origin, bundle_count] = is_tail ? LiveSalvageId{0, 1} : LiveSalvageId::decode_index(first);
   for (BundleIndex index = first; index < first + bundle_count; ++index) {
     link.send(VideoPart{stream, index, true, false, 0us,
                         ScriptedChannel::make_bundle(stream.channel, index, 0).video});
@@ -85,6 +90,10 @@ void ScriptedMerger::send_live_salvage(Link& link, const Subscribe& request) {
   if (const uint64_t count = channels_.at(stream.channel).salvage_bundle_count;
       count > 0 && bundle_count == 0)
     end.live_salvage_start = LiveSalvageId{origin, count}.get_first_bundle();
+  if (channels_.at(stream.channel).has_salvage_tail && bundle_count > 0 && !is_tail) {
+    end.live_salvage_start = SalvageTailId{origin, bundle_count, bundle_count + 1}.get_first_bundle();
+    end.last_resumable_bundle = first + bundle_count;
+  }
   link.send(end);
 }
 

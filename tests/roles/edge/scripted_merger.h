@@ -32,6 +32,8 @@ struct ScriptedChannel {
   bool is_interrupted = false;
   /// Of the live salvage, which has no bundles if this is zero.
   uint64_t salvage_bundle_count = 0;
+  /// A SalvageTailId with one bundle follows the live salvage.
+  bool has_salvage_tail = false;
   bool is_private = false;
   bool announces_catch_up = false;
   Duration hold_time{};
