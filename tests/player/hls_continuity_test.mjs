@@ -36,6 +36,7 @@ const OTHER_EDGE_URL = 'http://b/live/news/7/video-2/playlist.m3u8?session=2';
 for (const [name, savedTime, playlist, expectedPosition] of [
   ['continues a stalled output where it stopped', 115.5, makePlaylist(OTHER_EDGE_URL), 15.73],
   ['continues an ended output where it stopped', 110, makePlaylist(OTHER_EDGE_URL, false), 10.23],
+  ['loads the last fragment of an output that it has played to the end', 115.9, makePlaylist(OTHER_EDGE_URL, false), 15.999],
   ['starts live if the output has advanced', 110, makePlaylist(OTHER_EDGE_URL), 0],
   ['starts live in another incarnation', 115.5, makePlaylist(OTHER_EDGE_URL.replace('/7/', '/8/')), 0],
   ['starts live in another cluster', 5000, makePlaylist(OTHER_EDGE_URL), 0],
@@ -47,8 +48,10 @@ for (const [name, savedTime, playlist, expectedPosition] of [
     // A source that has shown nothing does not move the position.
     position.savePosition({ playingDate: new Date(100_000) }, { played: { length: 0 } }, previousPlaylist);
     const video = Object.assign(new EventTarget(), { currentTime: 0 });
-    position.restorePosition({ liveSyncPosition: 15 }, video, playlist);
+    const loadPositions = [];
+    position.restorePosition({ liveSyncPosition: 15, startLoad: (time) => loadPositions.push(time) }, video, playlist);
     assert.equal(video.currentTime.toFixed(3), expectedPosition.toFixed(3));
+    assert.deepEqual(loadPositions, playlist.live ? [] : [video.currentTime]);
   });
 }
 

@@ -44,14 +44,17 @@ export class HlsPosition {
    * @param {Hls} hls @param {HTMLVideoElement} video @param {LevelDetails} playlist The first one of `hls`.
    * @param {AbortSignal} [signal] Ends the repetition of the seek.
    */
-  restorePosition({ liveSyncPosition }, video, playlist, signal) {
+  restorePosition(hls, video, playlist, signal) {
     const fragment = playlist.fragments.at(-1);
     if (!fragment?.programDateTime || getIncarnationPath(playlist) !== this.#incarnationPath) return;
     const position = fragment.start + REORDER_DELAY_S + (this.#dateMs - fragment.programDateTime) / 1000 + MIN_SEEK_DISTANCE_S;
-    const defaultPosition = (playlist.live && liveSyncPosition) || 0;
+    const defaultPosition = (playlist.live && hls.liveSyncPosition) || 0;
     // A position far beyond the end is of another cluster's incarnation with the same number.
     if (position <= defaultPosition || position >= playlist.edge + playlist.targetduration) return;
-    video.currentTime = position;
+    // For a position beyond an ended playlist, hls.js loads the first fragment, whose picture can appear before the seek.
+    const startPosition = playlist.live ? position : Math.min(position, playlist.edge - POSITION_ROUNDING_S);
+    if (!playlist.live) hls.startLoad(startPosition);
+    video.currentTime = startPosition;
     // The element limits a seek to its duration, which lacks the reorder delay until the last part has been appended.
     video.addEventListener('durationchange', function repeatSeek() {
       if (video.currentTime < Math.min(position, video.duration) - POSITION_ROUNDING_S) video.currentTime = position;
