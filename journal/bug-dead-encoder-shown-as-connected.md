@@ -7,3 +7,4 @@
   is "no publisher is connected".
 - **Cost:** A channel without input gets the same diagnosis if its ingest hangs or cannot reach the coordinator.
 - **Test:** `test_killed_encoder_is_not_shown_as_connected` in `tests/operations/encoder_diagnosis_test.py`.
+  `operations.dashboard_faults` checks it in Chromium, and was seen to fail on 0.3.0.

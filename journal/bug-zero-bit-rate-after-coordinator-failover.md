@@ -7,3 +7,4 @@
 - **Fix:** It keeps the previous bit rate only if it has had a report.
 - **Cost:** None.
 - **Test:** `ChannelHealthTest.NewCoordinatorTakesTheBitRateFromTheFirstReport`.
+  Attempts at a browser test passed on 0.3.0 too, and were dropped.
