@@ -50,6 +50,12 @@ const NodeEntry* EdgeTopology::choose_other_edge() {
   return directory_.find_node(chosen < self ? *chosen : *(chosen + 1));
 }
 
+bool EdgeTopology::has_down_edge() const {
+  return std::ranges::any_of(directory_.get_nodes(), [](const auto& item) {
+    return item.second.role == Role::edge && item.second.state == NodeState::down;
+  });
+}
+
 const NodeEntry* EdgeTopology::find_substitute(const std::string& channel_name) {
   if (!directory_.is_self_avoided()) return nullptr;
   return has_trees() ? find_ranked_edge(channel_name, 0) : choose_other_edge();

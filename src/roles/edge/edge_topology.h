@@ -27,6 +27,7 @@ class EdgeTopology {
     const size_t count = get_edges().size();
     return count + avoided_count_ > options_.max_direct_edge_count;
   }
+  bool has_down_edge() const;
   /// Rank 0 is the root, and rank 1 replaces it when it is marked down. Null if this edge has that rank or a
   /// lower one, or if there are no trees.
   const NodeEntry* find_ranked_edge(const std::string& channel_name, size_t rank);

@@ -36,7 +36,9 @@ struct FeedStatus {
   bool may_be_cut_off = false;
   /// The feed reads a provisional last copy of a live channel, whose leader another edge may reach.
   bool may_be_behind = false;
-  /// That suspicion has lasted too long for the viewers that cannot hedge.
+  /// That copy has been idle for too long, and the edge that may reach the leader is listed as down.
+  bool is_probably_behind = false;
+  /// `may_be_cut_off` has lasted too long for the viewers that cannot hedge.
   bool is_probably_cut_off = false;
   /// These two are the same for the successor, once no running merger has more bundles for this feed. Viewers
   /// stay here while they cannot be accepted there, because a more current copy may return meanwhile.

@@ -425,6 +425,8 @@ FeedStatus FeedPool::compute_status(Route& route) {
                          channel->state == ChannelState::live && is_last_copy_provisional(*channel) &&
                          route.is_tracking_leader &&
                          leaders_.describe_outage(channel->id, {}).has_failed_majority();
+  status.is_probably_behind =
+      status.may_be_behind && feed.get_idle_time() >= max_output_delay && topology_.has_down_edge();
   if (!status.is_lost && !reaches_last_copy && route.is_tracking_leader && channel != nullptr &&
       feed.get_idle_time() >= links_.get_timing().heartbeat_interval)
     evaluate_outage(feed, status);

@@ -230,6 +230,13 @@ bool ViewerSession::read_feed() {
       feed_->get_cache() == nullptr || next_bundle_ >= feed_->get_cache()->get_received_end(output_index_);
   const bool is_beyond_copy =
       status.may_be_behind && next_bundle_ && *next_bundle_ < first_salvage_bundle && has_all_bundles;
+  // If the quorum is really lost, the viewer returns with a cursor, and then waits before its next attempt.
+  if (is_beyond_copy && status.is_probably_behind && !can_switch_ && !is_internal_ && !has_successor &&
+      (!request_.cursor || context_.runtime.get_observed_time() - transition_time_ >= max_output_delay)) {
+    ++context_.counters.cut_off_viewer_count;
+    redirect_viewer("this edge cannot reach the channel's leader");
+    return false;
+  }
   const bool may_be_cut_off =
       can_switch_ && (has_successor ? status.may_successor_be_cut_off && has_all_bundles
                                     : status.may_be_cut_off || is_beyond_copy);
