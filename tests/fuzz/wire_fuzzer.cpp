@@ -27,7 +27,8 @@ constexpr bool has_one_encoding() {
   } else {
     return []<size_t... Index>(std::index_sequence<Index...>) {
       return (has_one_encoding<boost::pfr::tuple_element_t<Index, Value>>() && ...);
-    }(std::make_index_sequence<boost::pfr::tuple_size_v<Value>>());
+    }
+    (std::make_index_sequence<boost::pfr::tuple_size_v<Value>>());
   }
 }
 
@@ -58,13 +59,13 @@ constexpr auto all_message_checks = message_checks<
     WatchAccepted, Bundle, WatchEnded, RegisterNode, RedirectNode, DirectoryUpdate, ChannelConfigNotice,
     FetchView, OpenChannel, OpenChannelReply, ReportChannel, ReportTimelineEnd, ReportLoad, DrainNode,
     AdminRequest, AdminReply, OfferLease, ResumeLease, DetachLease, ReserveLease, LeaseAccepted, LeaseRefused,
-    ReleaseLease, Work, WorkResult, ProbeLease, LeaseWarm, FlushLease, ProcessorLoad, Hello, StatusRequest,
-    StatusReply, SilenceReport, Append, AppendReply, VoteRequest, VoteReply, TakeLeadership, RecoveryQuery,
-    RecoveryAnswer, RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply, ArrivalReport, WatchLeader,
-    UnwatchLeader, LeaderNotice, CloseStream, OpenInput, InputUnit, EndInput, InputProgress, Subscribe,
-    ReportAudience, SubscribeAccepted, VideoPart, AudioPart, OutputEnded, SwitchServer, ServerBusy, MergerLag,
-    ReferenceFrame, InterruptedSession, CarriedUnits, FetchCarriedUnits, SessionChange, ReportActivity,
-    RepeatActivity, ReportUnreachable, EventQuery, EventPage, LogEntry>;
+    ReleaseLease, Work, WorkResult, ProbeLease, LeaseWarm, FlushLease, PauseLease, ProcessorLoad, Hello,
+    StatusRequest, StatusReply, SilenceReport, Append, AppendReply, VoteRequest, VoteReply, TakeLeadership,
+    RecoveryQuery, RecoveryAnswer, RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply,
+    ArrivalReport, WatchLeader, UnwatchLeader, LeaderNotice, CloseStream, OpenInput, InputUnit, EndInput,
+    InputProgress, Subscribe, ReportAudience, SubscribeAccepted, VideoPart, AudioPart, OutputEnded,
+    SwitchServer, ServerBusy, MergerLag, ReferenceFrame, InterruptedSession, CarriedUnits, FetchCarriedUnits,
+    SessionChange, ReportActivity, RepeatActivity, ReportUnreachable, EventQuery, EventPage, LogEntry>;
 
 /// Returns the frames of `stream`, encoded again, and the text of the error that ended it.
 std::string split_stream(const Bytes& stream, size_t read_size) {

@@ -43,6 +43,10 @@ static_assert(sizeof(ExternalOutputHeader) == 8);
 inline constexpr int external_replay_count_shift = 8;
 inline constexpr uint32_t external_replay_count_mask = 0xffff << external_replay_count_shift;
 
+/// In an answer, it requests notices of the publisher's pauses, which needs "has_bursty_input" in the start
+/// line. In an input header, it marks such a notice, which has no payload and gets no answer.
+inline constexpr uint32_t external_pause_flag = 0x40000000;
+
 /// The payload is an error message, and the stage has failed.
 inline constexpr uint32_t external_error_flag = 0x80000000;
 

@@ -36,7 +36,8 @@ class ExternalStage final : public Stage {
         max_answer_size_(offer.track.lane ? max_annotation_size : max_payload_size),
         allowed_flags_(unit_flags::stage_result |
                        (offer.track.stage.has_sentences() ? unit_flags::continued : 0) |
-                       (has_replay_count(offer.track) ? external_replay_count_mask : 0)),
+                       (has_replay_count(offer.track) ? external_replay_count_mask : 0) |
+                       (offer.has_bursty_input ? external_pause_flag : 0)),
         is_keyframe_required_(offer.track.source == Source::video && !offer.track.lane),
         write_timer_(runtime_.create_timer([this] { write_input(); })),
         progress_timer_(runtime_.create_timer([this] { check_progress(); })),
@@ -77,6 +78,12 @@ class ExternalStage final : public Stage {
 
   void flush() override {
     is_flushed_ = true;
+    write_timer_->start_at(runtime_.now());
+  }
+
+  void announce_pause() override {
+    if (!accepts_pauses_ || is_flushed_) return;
+    encode(input_, ExternalInputHeader{.flags = external_pause_flag});
     write_timer_->start_at(runtime_.now());
   }
 
@@ -143,6 +150,7 @@ class ExternalStage final : public Stage {
     }
     if ((flags & ~allowed_flags_) != 0) return fail_stage(fmt::format("sent invalid flags={:#x}", flags));
     if (pending_units_.empty()) return fail_stage("sent more answers than it has received units");
+    accepts_pauses_ |= (flags & external_pause_flag) != 0;
     const PendingUnit unit = pending_units_.front();
     pending_units_.pop_front();
     last_progress_time_ = runtime_.get_observed_time();
@@ -205,6 +213,7 @@ class ExternalStage final : public Stage {
   bool has_result_ = false;
   bool has_header_ = false;
   bool is_keyframe_required_;
+  bool accepts_pauses_ = false;
   bool is_flushed_ = false;
   bool is_polling_ = true;
   std::unique_ptr<Timer> write_timer_;

@@ -46,6 +46,8 @@ class Stage {
   void submit(Position position, Unit unit) { submit_annotated(position, std::move(unit), {}); }
   /// No unit follows, so the results that wait for later units must be produced without them.
   virtual void flush() = 0;
+  /// See PauseLease.
+  virtual void announce_pause() {}
   /// False while the stage may still be loading. Units may be submitted meanwhile.
   virtual bool is_ready() const { return true; }
 };

@@ -155,6 +155,12 @@ bool Lease::send_input(const Input& input, Instant now) {
   return true;
 }
 
+void Lease::announce_pause(Position source_end) {
+  if (next_position_ == source_end && slots_.contains(arrival_end_) && !is_flushed_ &&
+      std::exchange(paused_position_, source_end) != source_end)
+    send(PauseLease{key_});
+}
+
 std::optional<Duration> Lease::store_result(WorkResult result, Instant now) {
   const Position position = result.position;
   if (position < arrival_end_ || !slots_.contains(position) || !lane_.contains(position)) return std::nullopt;

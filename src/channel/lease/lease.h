@@ -97,6 +97,8 @@ class Lease {
 
   /// Returns the result's latency, unless it is unexpected or has also waited for a start-up or a replay.
   std::optional<Duration> store_result(WorkResult result, Instant now);
+  /// Sends PauseLease once, if the lease has all units before `source_end` and still owes a result.
+  void announce_pause(Position source_end);
   /// Makes the results that have arrived available although their sentence has not ended, unless the next one
   /// has been outstanding since before `min_send_time`.
   void split_sentence(Instant min_send_time);
@@ -157,6 +159,8 @@ class Lease {
   uint32_t parameters_version_ = 0;
   Position next_position_{};
   Position first_position_{};
+  /// The value of `next_position_` at the last PauseLease.
+  Position paused_position_{};
   /// The first position of `lane_` without a result.
   Position arrival_end_{};
   /// The same, but not beyond the start of an incomplete sentence.

@@ -10,7 +10,7 @@ namespace tracksplit {
 struct LeaseEffects {
   struct Message {
     ProcessorView* processor = nullptr;
-    std::variant<Work, OfferLease, ResumeLease, ReserveLease, ProbeLease, FlushLease, DetachLease,
+    std::variant<Work, OfferLease, ResumeLease, ReserveLease, ProbeLease, FlushLease, PauseLease, DetachLease,
                  ReleaseLease>
         body;
   };

@@ -20,6 +20,7 @@ LeaseTable::LeaseTable(const LeaseEnvironment& environment, ChannelId channel, T
       context_{environment, channel, state, {.term = term}, {}, tracks_} {
   const TrackBuffers& buffers = state.get_buffers();
   const ChannelConfig& config = state.get_config();
+  context_.last_admission_time = now;
   tracks_.reserve(config.tracks.size());
   for (size_t index = 0; index < config.tracks.size(); ++index) {
     const TrackConfig& track = config.tracks[index];
@@ -140,6 +141,7 @@ bool LeaseTable::scatter_units(Instant now, Instant next_batch_time) {
     auto& times = context_.admission_times[source];
     while (times.get_end() < context_.state.get_buffers().get_units()[source].get_end()) {
       times.push_back(now);
+      context_.last_admission_time = now;
       pending_tracks_ |= source_readers_[source];
     }
   }

@@ -32,6 +32,9 @@ struct LeaseTiming {
   static constexpr Duration max_stall = 1400ms;
   /// An audio stage that declares more cannot be told from a failed one in time. See Track::is_bursty().
   static constexpr Duration max_steady_latency = 2s;
+  /// After this long without a unit, the publisher has paused. A stage that waits for the next unit must
+  /// learn of it before its own idle timeout.
+  static constexpr Duration publisher_pause_timeout = 300ms;
   /// Between two offers if no processor has capacity.
   static constexpr Duration offer_interval = default_timing.get_retry_delay();
   /// Between two leases that a track may not need: hedges on weak evidence, standbys and duplicates.

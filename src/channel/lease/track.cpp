@@ -211,7 +211,10 @@ void Track::handle_tick(Instant now) {
   decide_fallbacks(now);
   if (holder_) holder_->set_leaving(state_ == TrackState::moving, candidate_.get());
   for (Lease* lease : {holder_.get(), candidate_.get()}) {
-    if (lease != nullptr) lease->set_rank(context_.rank);
+    if (lease == nullptr) continue;
+    lease->set_rank(context_.rank);
+    if (has_bursty_input_ && now - context_.last_admission_time >= LeaseTiming::publisher_pause_timeout)
+      lease->announce_pause(buffers_.get_units()[source_].get_end());
   }
   log_candidate();
 }

@@ -45,6 +45,8 @@ struct TrackContext : LeaseEnvironment {
   bool is_term_committed = false;
   ChannelRank rank{};
   bool follows_interruption = false;
+  /// Of the latest unit of either source, or the start of the term.
+  Instant last_admission_time;
 };
 
 /// The holder is the lease of the track's latest grant. The candidate is a second lease, with a higher epoch,

@@ -46,7 +46,7 @@ class CaptionsStage final : public MediaStage {
     const SourceTime now = unit.timestamp;
     discard_lines_at_gap(now);
     // A successor repeats the whole schedule since the last pause, and so knows which lines were shown.
-    if (lines_.empty() && now >= next_line_time_) busy_start_time_ = now;
+    if ((lines_.empty() && now >= next_line_time_) || now < busy_start_time_) busy_start_time_ = now;
     tracker_.add_unit(now, reader_.is_in_sentence());
     Bytes packet = unit.payload;
     if (const auto sentence = reader_.extract_sentence(packet, now);
@@ -60,12 +60,16 @@ class CaptionsStage final : public MediaStage {
     if (lines_.empty()) write_held_result();
   }
 
+  void handle_idle() override { has_bursty_input_ ? write_held_result() : handle_pause(); }
+
   /// The broadcast may never continue, and no later result could then carry a line.
-  void handle_idle() override {
-    if (held_result_ && !has_bursty_input_ && !reader_.is_in_sentence() && has_only_spoken_lines()) {
+  void handle_pause() override {
+    if (held_result_ && !std::ranges::all_of(lines_, &Line::is_repetition)) {
       flush_lines();
       // A successor must not show them again.
-      held_result_->replay_count = 0;
+      busy_start_time_ = SourceTime::max();
+      held_result_->replay_count =
+          has_replay_count_ && reader_.is_in_sentence() ? tracker_.count_units(*input_time_, 0) : 0;
       next_line_time_ = SourceTime::min();
     }
     write_held_result();
@@ -92,26 +96,27 @@ class CaptionsStage final : public MediaStage {
     size_t partial_size = 0;
   };
 
-  /// Lines are queued, and each waits only for the reading time of earlier ones.
-  bool has_only_spoken_lines() const {
-    return !std::ranges::all_of(lines_, &Line::is_repetition) &&
-           std::ranges::all_of(
-               lines_, [this](const Line& line) { return line.is_repetition || line.time <= input_time_; });
-  }
-
-  /// Moves the queued lines into the held result.
+  /// Moves the queued lines into the held result. One whose speech is still to come is repeated with it.
   void flush_lines() {
     std::string& text = held_result_->text;
-    for (const Line& line : std::exchange(lines_, {})) {
+    for (const Line& line : lines_) {
       if (line.is_repetition) continue;
       text += (text.empty() ? "" : "\n") + line.text;
       shown_size_ = line.partial_size;
     }
+    std::erase_if(lines_, [this](const Line& line) { return line.time <= input_time_; });
+    for (Line& line : lines_) {
+      line.is_optional = line.is_repetition = true;
+      line.reading_time = 0us;
+      line.partial_size = shown_size_;
+    }
   }
 
   void write_held_result() {
-    if (const std::optional<Result> result = std::exchange(held_result_, std::nullopt))
-      write_result_(Bytes::copy_from(result->text), result->replay_count << external_replay_count_shift);
+    if (const std::optional<Result> result = std::exchange(held_result_, std::nullopt)) {
+      write_result_(Bytes::copy_from(result->text), result->replay_count << external_replay_count_shift |
+                                                        (has_bursty_input_ ? external_pause_flag : 0));
+    }
   }
 
   /// After a gap that outlasts a caption, as at an encoder's restart, earlier words would appear over

@@ -50,9 +50,14 @@ nlohmann::json read_start_line(Source source) {
   return start;
 }
 
-std::optional<Unit> read_unit(Source source) {
+/// Passes the notices of pauses before the unit to `stage`.
+std::optional<Unit> read_unit(Source source, MediaStage& stage) {
   ExternalInputHeader header;
-  if (!read_input(&header, sizeof header)) return std::nullopt;
+  while (true) {
+    if (!read_input(&header, sizeof header)) return std::nullopt;
+    if ((header.flags & external_pause_flag) == 0) break;
+    stage.handle_pause();
+  }
   if (header.payload_size > max_payload_size) {
     throw std::runtime_error(
         fmt::format("payload_size={} exceeds max_payload_size={}", header.payload_size, max_payload_size));
@@ -144,7 +149,7 @@ void serve_lease(Source source, const MediaStageFactory& create_stage, AnswerStr
   const std::unique_ptr<MediaStage> stage =
       create_stage(start, std::bind_front(&AnswerSequencer::write_result, &sequencer));
   start.parameters.reject_unused_keys();
-  while (const std::optional<Unit> unit = read_unit(source)) {
+  while (const std::optional<Unit> unit = read_unit(source, *stage)) {
     const std::string annotation = has_annotations ? read_annotation() : "";
     if (unit->has_flag(unit_flags::decode_only)) {
       stage->process_unit(*unit);

@@ -46,6 +46,8 @@ class MediaStage {
   }
   /// No unit has arrived for media_stage_idle_timeout; more may follow.
   virtual void handle_idle() {}
+  /// The publisher has paused; see external_pause_flag.
+  virtual void handle_pause() {}
   /// No unit follows, so every outstanding result must be written.
   virtual void finish_stream() {}
 };

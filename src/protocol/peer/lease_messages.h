@@ -162,6 +162,13 @@ struct FlushLease {
   LeaseKey lease;
 };
 
+/// For a lease with bursty input: the publisher has paused, and the lease has all of its units so far.
+struct PauseLease {
+  static constexpr MessageType type = 414;
+  static constexpr uint16_t min_protocol_version = 4;
+  LeaseKey lease;
+};
+
 /// What a set of leases reserves.
 struct LeaseUsage {
   uint64_t microcores = 0;

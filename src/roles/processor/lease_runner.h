@@ -34,6 +34,7 @@ class LeaseRunner final : private Stage::Listener {
   /// Sends LeaseWarm once the decode-only units submitted so far are consumed.
   void probe_warmup();
   void flush();
+  void announce_pause() { stage_->announce_pause(); }
   /// Results are kept until resume().
   void detach_link() { link_ = nullptr; }
   /// See ResumeLease. Returns false if the lease cannot continue from `watermark`.

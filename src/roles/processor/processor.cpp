@@ -166,7 +166,7 @@ class Processor::Impl {
 
   void handle_frame(Link& link, const Frame& frame) {
     const bool is_known = dispatch_frame<Work, OfferLease, ReleaseLease, ProbeLease, FlushLease, ResumeLease,
-                                         DetachLease, ReserveLease, SharedWork>(
+                                         DetachLease, ReserveLease, SharedWork, PauseLease>(
         frame, [&](auto&& message) { handle_message(link, std::forward<decltype(message)>(message)); });
     if (!is_known) link.handle_unknown_frame(frame);
   }
@@ -191,6 +191,9 @@ class Processor::Impl {
   }
   void handle_message(Link& link, const FlushLease& flush) {
     if (auto* lease = find_lease(link, flush.lease)) lease->flush();
+  }
+  void handle_message(Link& link, const PauseLease& pause) {
+    if (auto* lease = find_lease(link, pause.lease)) lease->announce_pause();
   }
   void handle_message(Link& link, const ReleaseLease& release) {
     if (find_lease(link, release.lease) != nullptr) remove_lease(release.lease);

@@ -235,7 +235,7 @@ void ScriptedChannel::handle_message(Processor& processor, const Message& messag
     const Stage& stage = stages_.at(lease.epoch);
     processor.answers.emplace(std::max(now_ + tick_interval, stage.is_program ? now_ : stage.ready_time),
                               LeaseWarm{lease});
-  } else if constexpr (!std::is_same_v<Message, FlushLease>) {
+  } else if constexpr (!std::is_same_v<Message, FlushLease> && !std::is_same_v<Message, PauseLease>) {
     add_line((std::is_same_v<Message, DetachLease> ? "detach " : "release ") + subject);
   }
 }

@@ -268,35 +268,55 @@ TEST_F(AudioModelTest, LastCaptionHasTheQueuedLinesWhenTheStreamEnds) {
 
 class CaptionPauseTest : public AudioModelTest {
  protected:
-  /// Returns all text, and the last replay count.
-  std::pair<std::string, uint32_t> read_captions_after_pause(bool has_bursty_input) {
-    std::vector<Unit> input = write_sentences(
-        generate_silence(1), {{{"Take one tablet a day."}}, {{"Never give it to children."}}});
-    input.resize(10);
+  /// Pauses after pause_index units with `sentences`, and then continues for 8 s.
+  std::vector<StageResult> run_captions(const std::vector<Sentence>& sentences, bool has_bursty_input) {
+    std::vector<Unit> input = generate_silence(8);
+    // The first unit has no sentence, so its answer comes at once.
+    std::ranges::copy(write_sentences({input.begin() + 1, input.end()}, sentences), input.begin() + 1);
     OfferLease offer = make_stage_offer("captions", Source::audio);
     offer.has_bursty_input = has_bursty_input;
     StageHarness harness(STAGE_PROGRAM_DIRECTORY, offer);
-    for (size_t index = 0; index < input.size(); ++index)
-      harness.stage->submit(Position{index}, input[index]);
-    // The last result comes after media_stage_idle_timeout, and leaves no unit that could carry a line.
-    EXPECT_TRUE(harness.wait_for_results(input.size()));
-    harness.stage->flush();
-    std::string text;
-    for (const StageResult& result : harness.results) text += result.payload.as_text();
-    return {text, harness.results.at(input.size() - 1).replay_count};
+    size_t index = 0;
+    for (const size_t end_index : {size_t{1}, pause_index, input.size()}) {
+      for (; index < end_index; ++index) harness.stage->submit(Position{index}, input[index]);
+      // Without bursty input, the stage detects the pause by media_stage_idle_timeout.
+      if (end_index == pause_index && has_bursty_input) harness.stage->announce_pause();
+      EXPECT_TRUE(harness.wait_for_results(end_index)) << harness.failure.value_or("");
+    }
+    return harness.results;
   }
+
+  static std::string join_captions(std::span<const StageResult> results) {
+    std::string text;
+    for (const StageResult& result : results) text += result.payload.as_text();
+    return text;
+  }
+
+  static constexpr size_t pause_index = 10;
 };
 
-TEST_F(CaptionPauseTest, QueuedLinesAreSentIfTheStreamEnds) {
-  const auto [text, replay_count] = read_captions_after_pause(false);
-  EXPECT_EQ(text, "Take one tablet a day.Never give it to children.");
-  EXPECT_EQ(replay_count, 0) << "a successor would repeat the line";
+TEST_F(CaptionPauseTest, QueuedLinesAreSentOnceAtAPause) {
+  for (const bool has_bursty_input : {false, true}) {
+    SCOPED_TRACE(has_bursty_input);
+    const std::vector<StageResult> results =
+        run_captions({{{"Take one tablet a day."}}, {{"Never give it to children."}}}, has_bursty_input);
+    ASSERT_GT(results.size(), pause_index);
+    EXPECT_EQ(join_captions(std::span(results).first(pause_index)),
+              "Take one tablet a day.Never give it to children.");
+    EXPECT_EQ(results[pause_index - 1].replay_count, 0) << "a successor would repeat the line";
+    EXPECT_EQ(join_captions(std::span(results).subspan(pause_index)), "");
+  }
 }
 
-TEST_F(CaptionPauseTest, QueuedLinesAreSentIfABurstyStreamEnds) {
-  const std::string text = read_captions_after_pause(true).first;
-  if (text == "Take one tablet a day.") GTEST_SKIP() << "known issue: the queued line is not sent";
-  EXPECT_EQ(text, "Take one tablet a day.Never give it to children.");
+TEST_F(CaptionPauseTest, LineOfLaterSpeechIsSentAtAPauseAndRepeatedWithItsSpeech) {
+  const std::string text = repeat_text("one ", 15) + repeat_text("two ", 15) + "end";
+  const std::vector<StageResult> results = run_captions({{{text, SourceTime(0s), SourceTime(6s)}}}, false);
+  constexpr size_t speech_index = 100;
+  ASSERT_GT(results.size(), speech_index);
+  EXPECT_THAT(join_captions(std::span(results).first(pause_index)), testing::EndsWith("two end"));
+  EXPECT_THAT(join_captions(std::span(results).subspan(speech_index)), testing::EndsWith("two end"));
+  for (size_t index = pause_index - 1; index < results.size(); ++index)
+    EXPECT_LE(results[index].replay_count, index + 1 - pause_index) << "a successor would repeat the line";
 }
 
 TEST_F(AudioModelTest, CaptionsDropWaitingLinesOnlyAtAGapThatOutlastsACaption) {

@@ -1,0 +1,102 @@
+#include "channel/lease/lease_table.h"
+
+#include <gtest/gtest.h>
+
+#include "channel/merge/channel_log_builder.h"
+
+namespace tracksplit {
+namespace {
+
+/// The only processor accepts every lease, and sends no result.
+class LeaseTableTest : public testing::Test {
+ protected:
+  LeaseTableTest() {
+    placement.get_processors()[node] = processor;
+    placement.set_covers_pool(true);
+  }
+
+  void elect_leader() {
+    table.emplace(LeaseEnvironment{{&placement, &placement}, timing, counters, effects, budget}, ChannelId{1},
+                  Term{2}, log->state, now);
+    table->handle_tick(LogIndex{}, now);
+    perform_effects();
+  }
+
+  void perform_effects() {
+    for (Record& record : std::exchange(effects.records, {})) log->append(std::move(record));
+    table->scatter_units(now);
+    for (const LeaseEffects::Message& message : std::exchange(effects.messages, {})) {
+      if (const auto* offer = std::get_if<OfferLease>(&message.body)) {
+        leases[offer->lease.track] = offer->lease;
+        table->handle_message(node, LeaseAccepted{offer->lease, true, 0us}, now);
+      }
+      if (const auto* pause = std::get_if<PauseLease>(&message.body))
+        paused_tracks.push_back(pause->lease.track);
+    }
+  }
+
+  void advance_time(Duration duration) {
+    for (const Instant end = now + duration; now < end;) {
+      now += 10ms;
+      table->handle_tick(LogIndex{log->records.size()}, now);
+      perform_effects();
+    }
+  }
+
+  static constexpr NodeId node{1};
+  Instant now{1h};
+  LeaseTiming timing;
+  LeaseTotals counters;
+  LeaseEffects effects;
+  WorkBudget budget;
+  ProcessorPlacement placement;
+  const ProcessorHandle processor =
+      std::make_shared<ProcessorView>(ProcessorView{.health = ProcessorHealth::responsive,
+                                                    .load = ProcessorLoad{},
+                                                    .is_in_window = true,
+                                                    .entry = {.id = node, .capacity_microcores = 1'000'000}});
+  std::optional<ChannelLogBuilder> log;
+  std::optional<LeaseTable> table;
+  std::map<TrackIndex, LeaseKey> leases;
+  std::vector<TrackIndex> paused_tracks;
+};
+
+TEST_F(LeaseTableTest, LeaseWithBurstyInputLearnsOfAPauseOnceItHasAllUnits) {
+  constexpr TrackIndex bursty_track = 1;
+  constexpr TrackIndex caption_track = 2;
+  log.emplace(ChannelConfig{.request = {.rates = {{}, {20ms}}},
+                            .tracks = {{.name = "video"},
+                                       {.name = "dub", .source = Source::audio, .stage = {.max_latency = 5s}},
+                                       {.name = "captions",
+                                        .source = Source::audio,
+                                        .input = bursty_track,
+                                        .stage = {.max_latency = 5s}}},
+                            .outputs = {{"es", bursty_track, caption_track}}});
+  elect_leader();
+  const auto add_unit = [&](int index) {
+    log->add_unit(Source::audio, index * 20ms, 20ms);
+    perform_effects();
+  };
+  const auto answer_unit = [&](uint64_t index) {
+    table->handle_message(node, WorkResult{leases.at(bursty_track), Position{index}}, now);
+    perform_effects();
+  };
+  add_unit(0);
+  add_unit(1);
+  answer_unit(0);
+  advance_time(1s);
+  EXPECT_TRUE(paused_tracks.empty()) << "the bursty stage still holds a unit";
+  answer_unit(1);
+  advance_time(10ms);
+  EXPECT_EQ(paused_tracks, std::vector{caption_track});
+
+  add_unit(2);
+  answer_unit(2);
+  advance_time(LeaseTiming::publisher_pause_timeout - 10ms);
+  EXPECT_EQ(paused_tracks.size(), 1);
+  advance_time(1s);
+  EXPECT_EQ(paused_tracks, std::vector(2, caption_track));
+}
+
+}  // namespace
+}  // namespace tracksplit
