@@ -27,8 +27,7 @@ constexpr bool has_one_encoding() {
   } else {
     return []<size_t... Index>(std::index_sequence<Index...>) {
       return (has_one_encoding<boost::pfr::tuple_element_t<Index, Value>>() && ...);
-    }
-    (std::make_index_sequence<boost::pfr::tuple_size_v<Value>>());
+    }(std::make_index_sequence<boost::pfr::tuple_size_v<Value>>());
   }
 }
 

@@ -95,7 +95,23 @@ std::optional<HttpResponse> get_media_playlist(const HlsStream& stream, const Na
   return make_playlist_response(stream.get_media_playlist(named), resource);
 }
 
-std::optional<HttpResponse> get_media_file(const NamedRendition& named, const HlsResource& resource) {
+/// For a file that `rendition` lacks.
+bool may_be_listed_elsewhere(const HlsStream& stream, const Rendition& rendition,
+                             const HlsResource& resource) {
+  if (resource.type == Type::header) return rendition.has_diverged();
+  if (*resource.number >= Rendition::min_content_id) return true;
+  const uint64_t number =
+      *resource.number / (resource.type == Type::part ? Rendition::window_duration.count() : 1);
+  const uint64_t last_number = rendition.get_segments().back().number;
+  if (number > last_number + max_segment_advance ||
+      number + Rendition::listed_segment_count + max_segment_advance < last_number)
+    return false;
+  return rendition.has_diverged() ||
+         (stream.has_reached_retention() && number <= rendition.get_segments().front().number);
+}
+
+std::optional<HttpResponse> get_media_file(const HlsStream& stream, const NamedRendition& named,
+                                           const HlsResource& resource) {
   const Rendition& rendition = named.rendition;
   const uint64_t number = *resource.number;
   if (resource.extension != (resource.type == Type::header ? "mp4" : named.get_extension())) {
@@ -123,6 +139,9 @@ std::optional<HttpResponse> get_media_file(const NamedRendition& named, const Hl
                 number / Rendition::window_duration.count() <= last_number + max_segment_advance
           : resource.type == Type::segment && number - last_number <= max_segment_advance;
   if (is_pending && !rendition.is_finished()) return std::nullopt;
+  // Caches and players take 404 as final, but try another edge after 503.
+  if (may_be_listed_elsewhere(stream, rendition, resource))
+    return make_text_response(503, "this edge lacks the file, but another one may have it");
   return make_text_response(404, "no such file");
 }
 
@@ -146,7 +165,7 @@ std::optional<HttpResponse> read_resource(const HlsStream& stream, const HlsReso
   if (!stream.is_ready(*named)) return std::nullopt;
   if (named->rendition.get_segments().empty()) return make_text_response(404, "the stream has ended");
   return resource.type == Type::media_playlist ? get_media_playlist(stream, *named, resource)
-                                               : get_media_file(*named, resource);
+                                               : get_media_file(stream, *named, resource);
 }
 
 }  // namespace

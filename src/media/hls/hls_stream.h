@@ -50,6 +50,8 @@ class HlsStream {
   Bytes get_media_playlist(const NamedRendition& named) const;
   /// The incarnation has ended or has been replaced.
   bool is_finished() const { return !renditions_.empty() && renditions_.front().rendition.is_finished(); }
+  /// The retention was too short for all segments that an edge which started earlier may list.
+  bool has_reached_retention() const { return has_reached_retention_; }
   /// A failed stream stays so; its replacement produces the same bytes.
   const std::optional<Error>& get_error() const { return error_; }
 

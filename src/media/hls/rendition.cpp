@@ -33,9 +33,9 @@ Duration get_window_start(uint64_t number) {
 }
 Duration get_latest_segment_start(uint64_t number) { return get_window_start(number + 1) - window_margin; }
 
-/// Exceeds every media time and segment number. `position` distinguishes equal files of one playlist.
+/// `position` distinguishes equal files of one playlist.
 uint64_t make_content_id(uint64_t position, uint32_t checksum) {
-  return uint64_t{1} << 62U | (position % (uint64_t{1} << 30U)) << 32U | checksum;
+  return Rendition::min_content_id | (position % (uint64_t{1} << 30U)) << 32U | checksum;
 }
 
 }  // namespace

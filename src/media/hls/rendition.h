@@ -20,6 +20,8 @@ class Rendition {
   /// Whole frames fill at least the required 85% of it, at every usual frame rate.
   static constexpr Duration part_target_duration = max_part_duration;
   static constexpr size_t listed_segment_count = 8;
+  /// Of the ids that depend on a file's content. It exceeds every media time and segment number.
+  static constexpr uint64_t min_content_id = uint64_t{1} << 62U;
 
   struct Part {
     MediaSpan span;

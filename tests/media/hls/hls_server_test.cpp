@@ -346,9 +346,9 @@ TEST_F(HlsServerTest, SalvagePublishesNoShorterVersionOfAFile) {
     EXPECT_NE(last_name, get_part_name(playlist, "#EXT-X-PART:"));
     EXPECT_THAT(fetch_url(directory + last_name), StartsWith("HTTP/1.1 200 "));
     EXPECT_THAT(fetch_url(directory + get_part_name(playlist, "#EXT-X-PRELOAD-HINT")),
-                StartsWith("HTTP/1.1 404 "));
+                StartsWith("HTTP/1.1 503 "));
   }
-  EXPECT_THAT(fetch_url("/live/news/7/video/segment-11.m4s"), StartsWith("HTTP/1.1 404 "));
+  EXPECT_THAT(fetch_url("/live/news/7/video/segment-11.m4s"), StartsWith("HTTP/1.1 503 "));
 }
 
 TEST_F(HlsServerTest, NewIncarnationEndsThePlaylistsAndGetsItsOwn) {

@@ -300,31 +300,56 @@ TEST_F(HlsStreamTest, CompleteSegmentsHoldTheSalvageAndNoNameHasTwoContents) {
   }
 }
 
-TEST_F(HlsStreamTest, EdgeHasTheLastFilesThatAnotherOneLists) {
+class MissingFileTest : public HlsStreamTest {
+ protected:
+  /// Returns the statuses with which `edge` answers for the video files that `listing_edge` lists.
+  std::set<unsigned> list_statuses(const HlsStream& edge, const HlsStream& listing_edge) {
+    std::set<unsigned> statuses;
+    for (const std::string& path : list_files(listing_edge, "video"))
+      statuses.insert(read_file(edge, path).first);
+    return statuses;
+  }
+
+  std::array<const HlsStream*, 2> start_edges_with_short_retention() {
+    const HlsStream& warm = start_warm_edge(1);
+    append_bundles(30s, 1);
+    first_retained_index = bundles.size() - 400;
+    const HlsStream& cold = start_stream();
+    simulation.run_for(1s);
+    return {&warm, &cold};
+  }
+};
+
+TEST_F(MissingFileTest, LastFilesOfAnotherEdgeAreRetryable) {
   std::array<const HlsStream*, 2> edges{};
   ASSERT_NO_FATAL_FAILURE(end_edges_at_different_bundles(edges));
-  const std::vector<std::string> paths = list_files(*edges[0], "video");
-  ASSERT_EQ(read_file(*edges[1], paths.at(1)).first, 200);
-  for (const std::string& path : paths) {
-    const unsigned status = read_file(*edges[1], path).first;
-    if (status == 404) GTEST_SKIP() << "known issue: the other edge lacks path=" << path;
-    ASSERT_EQ(status, 200) << path;
-  }
+  for (const size_t index : {0, 1})
+    EXPECT_THAT(list_statuses(*edges[index], *edges[1 - index]), testing::IsSubsetOf({200U, 503U}));
+  EXPECT_EQ(read_file(*edges[0], "video/segment-999.m4s").first, 404);
 }
 
-TEST_F(HlsStreamTest, ColdEdgeHasTheListedSegmentsWithAShortRetention) {
-  const HlsStream& warm = start_warm_edge(1);
-  append_bundles(30s, 1);
-  first_retained_index = bundles.size() - 400;
-  const HlsStream& cold = start_stream();
+TEST_F(MissingFileTest, OldestSegmentsOfAnotherEdgeAreRetryableUntilTheyExpire) {
+  const auto [warm, cold] = start_edges_with_short_retention();
+  EXPECT_THAT(list_statuses(*cold, *warm), testing::IsSubsetOf({200U, 503U}));
+  const std::vector<std::string> paths = list_files(*warm, "video");
+  append_bundles(60s, 1);
   simulation.run_for(1s);
-  const std::vector<std::string> paths = list_files(warm, "video");
-  ASSERT_EQ(read_file(cold, paths.back()).first, 200);
-  for (const std::string& path : paths) {
-    const unsigned status = read_file(cold, path).first;
-    if (status == 404) GTEST_SKIP() << "known issue: the cold edge lacks path=" << path;
-    ASSERT_EQ(status, 200) << path;
-  }
+  EXPECT_EQ(read_file(*cold, paths.at(1)).first, 404);
+}
+
+TEST_F(MissingFileTest, EdgeHasTheLastFilesThatAnotherOneLists) {
+  std::array<const HlsStream*, 2> edges{};
+  ASSERT_NO_FATAL_FAILURE(end_edges_at_different_bundles(edges));
+  const std::set<unsigned> statuses = list_statuses(*edges[1], *edges[0]);
+  if (statuses == std::set{200U, 503U}) GTEST_SKIP() << "known issue: the other edge lacks files";
+  EXPECT_THAT(statuses, testing::ElementsAre(200));
+}
+
+TEST_F(MissingFileTest, ColdEdgeHasTheListedSegmentsWithAShortRetention) {
+  const auto [warm, cold] = start_edges_with_short_retention();
+  const std::set<unsigned> statuses = list_statuses(*cold, *warm);
+  if (statuses == std::set{200U, 503U}) GTEST_SKIP() << "known issue: the cold edge lacks files";
+  EXPECT_THAT(statuses, testing::ElementsAre(200));
 }
 
 }  // namespace
