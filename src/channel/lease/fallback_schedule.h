@@ -28,6 +28,7 @@ class FallbackSchedule {
   Duration get_declared_delay() const { return declared_delay_; }
   /// From admission to decision, for the latest processed unit.
   Duration get_current_delay() const { return current_delay_; }
+  bool is_measured() const { return is_measured_; }
   void set_current_delay(Duration delay) {
     current_delay_ = delay;
     is_measured_ = true;

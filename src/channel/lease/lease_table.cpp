@@ -11,6 +11,18 @@ Duration get_pending_span(const SlidingWindow<LoggedUnit, Position>& units, Posi
   return units[units.get_end() - 1].unit.timestamp - units[position].unit.timestamp;
 }
 
+/// Returns how far the audio has advanced since the only undecided frame, which no later frame dates. A short
+/// distance is the usual skew of the sources, and counts as zero.
+Duration estimate_slide_age(const MergeState& state) {
+  const auto& frames = state.get_buffers().get_units().video;
+  const Position position = state.get_buffers().get_min_watermark(Source::video);
+  const std::optional<SourceTime> audio_time = state.get_input().sources.audio.last_timestamp;
+  // The first frame may have the shorter deadline of Track::mark_continuation.
+  if (position == Position{} || position + 1 != frames.get_end() || !audio_time) return 0us;
+  const Duration age = *audio_time - frames[position].unit.timestamp;
+  return age > LeaseTiming::max_replay_time ? age : 0us;
+}
+
 }  // namespace
 
 LeaseTable::LeaseTable(const LeaseEnvironment& environment, ChannelId channel, Term term,
@@ -48,6 +60,7 @@ LeaseTable::LeaseTable(const LeaseEnvironment& environment, ChannelId channel, T
         SlidingWindow<Instant, Position>(buffers.get_min_watermark(source));
     while (times.get_end() < units.get_end()) {
       Duration age = get_pending_span(units, times.get_end());
+      if (source == Source::video) age = std::max(age, estimate_slide_age(state));
       for (size_t index = 0; index < tracks_.size(); ++index) {
         if (config.tracks[index].source != source || buffers.get_watermark(index) > times.get_end()) continue;
         age = std::min(age, tracks_[index].get_declared_delay());

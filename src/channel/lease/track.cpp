@@ -22,7 +22,8 @@ Track::Track(TrackContext& context, TrackIndex index, Duration pending_span, Ins
   }
   observed_input_end_ = buffers_.get_input_end(index);
   const Position watermark = get_watermark();
-  if (watermark >= Position{lane_.count} && pending_span > 0us) {
+  is_inherited_ = watermark >= Position{lane_.count};
+  if (is_inherited_ && pending_span > 0us) {
     const Duration past_stall = std::max(pending_span - get_declared_delay(), 0us);
     const Duration max_stall =
         std::max(LeaseTiming::max_stall / 2 - past_stall, LeaseTiming::max_replay_time);

@@ -181,6 +181,9 @@ class Track {
 
   // Deciding units: track_decisions.cpp
   void decide_results(Instant now);
+  /// Until its first result, a new leader of a slide show has only the declared latency as the video's delay.
+  /// That must not stall the output while no processor works on the frame.
+  void limit_assumed_delay(Instant now);
   void decide_fallbacks(Instant now);
   void log_fallback(FallbackReason reason);
   /// True if the candidate's result at the watermark is preferred to the holder's: the holder is leaving or
@@ -265,6 +268,8 @@ class Track {
   bool has_accepted_lease_ = false;
   bool has_stage_error_ = false;
   bool has_bursty_input_ = false;
+  /// An earlier leader has decided units.
+  bool is_inherited_ = false;
   /// A new lease would cause a long gap or a fallback, so the track keeps a standby.
   bool is_slow_to_start_ = false;
   std::unique_ptr<Lease> holder_;

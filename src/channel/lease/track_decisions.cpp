@@ -86,7 +86,20 @@ void Track::decide_results(Instant now) {
   }
 }
 
+void Track::limit_assumed_delay(Instant now) {
+  const Position watermark = get_watermark();
+  if (source_ != Source::video || watermark >= buffers_.get_input_end(index_) ||
+      now - get_admission_time(watermark) < LeaseTiming::max_stall)
+    return;
+  for (const Lease* lease : {holder_.get(), candidate_.get()}) {
+    if (lease != nullptr && (lease->get_processor().is_up() || is_connecting(lease->get_processor(), now)))
+      return;
+  }
+  schedule_.set_inherited_delay(0us, LeaseTiming::max_stall);
+}
+
 void Track::decide_fallbacks(Instant now) {
+  if (is_inherited_ && !schedule_.is_measured()) limit_assumed_delay(now);
   while (get_watermark() < buffers_.get_input_end(index_) && now >= get_fallback_time(now)) {
     if (holder_) {
       ProcessorPlacement::penalize_processor(holder_->get_processor(), now);

@@ -98,5 +98,44 @@ TEST_F(LeaseTableTest, LeaseWithBurstyInputLearnsOfAPauseOnceItHasAllUnits) {
   EXPECT_EQ(paused_tracks, std::vector(2, caption_track));
 }
 
+class SlideShowTest : public LeaseTableTest {
+ protected:
+  /// The new leader finds one undecided slide, and `slide_age` of later audio.
+  void elect_leader_after(Duration slide_age) {
+    log.emplace(ChannelConfig{.request = {.rates = {{1s}, {20ms}}},
+                              .tracks = {{.name = "video", .stage = {.max_latency = declared_latency}},
+                                         {.name = "audio", .source = Source::audio}},
+                              .outputs = {{"es", 1}}});
+    log->add_unit(Source::video, 0s, 1s, true);
+    log->process(video_track);
+    log->add_unit(Source::video, 1s, 1s);
+    for (Duration time = 0s; time <= 1s + slide_age; time += 20ms) log->add_unit(Source::audio, time, 20ms);
+    log->process_all({1});
+    elect_leader();
+  }
+
+  static constexpr Duration declared_latency = 3s;
+};
+
+TEST_F(SlideShowTest, SlideFallsBackAtMaxStallIfTheOnlyProcessorIsSilent) {
+  processor->health = ProcessorHealth::silent;
+  for (const Duration slide_age : {0ms, 800ms}) {
+    SCOPED_TRACE(slide_age / 1ms);
+    table.reset();
+    elect_leader_after(slide_age);
+    advance_time(LeaseTiming::max_stall - slide_age - 10ms);
+    EXPECT_TRUE(log->has_input(video_track));
+    advance_time(10ms);
+    EXPECT_FALSE(log->has_input(video_track)) << "the slide has not fallen back";
+  }
+}
+
+TEST_F(SlideShowTest, WorkingProcessorKeepsItsDeclaredLatency) {
+  constexpr Duration slide_age = 800ms;
+  elect_leader_after(slide_age);
+  advance_time(declared_latency - slide_age);
+  EXPECT_TRUE(log->has_input(video_track));
+}
+
 }  // namespace
 }  // namespace tracksplit
