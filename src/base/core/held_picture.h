@@ -2,7 +2,7 @@
 
 // While the video pauses and the audio continues, the last picture leaves the retained output. The merge
 // therefore repeats it now and then in a bundle without video, so that an HLS packager can start at any time.
-// Only relays and packagers receive it.
+// Only relays and packagers receive it as such; see PauseFiller for browsers.
 
 #include "base/core/bundle.h"
 

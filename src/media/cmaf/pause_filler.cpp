@@ -4,6 +4,16 @@
 
 namespace tracksplit {
 
+void PauseFiller::add_held_picture(const BundleVideo& picture) {
+  if (picture.frames.size() != 1) return;
+  PictureHistory history;
+  history.add_frame(picture.frames.front().unit);
+  if (!history.can_replay()) return;
+  history_ = std::move(history);
+  picture_ = Picture::decodable;
+  is_keyframe_due_ = true;
+}
+
 PauseFiller::Filler PauseFiller::add_bundle(const Bundle& bundle, bool is_join_point) {
   const std::optional<MediaSpan> span = get_media_span(bundle);
   if (!span) return {};
@@ -17,17 +27,23 @@ PauseFiller::Filler PauseFiller::add_bundle(const Bundle& bundle, bool is_join_p
   if (picture_ != Picture::unknown && span->start - *sample_end_ > tolerance) {
     is_filling_ = true;
     const Duration start = *std::exchange(sample_end_, span->start);
-    filler.is_black = picture_ == Picture::black;
-    filler.fragment = write_video_fragment(
-        {.data = filler.is_black ? get_black_frame(bundle.index) : history_.get_repeat_frame(),
-         .decode_time = start - reorder_delay,
-         .presentation_time = start,
-         .duration = span->start - start,
-         .is_keyframe = filler.is_black});
+    MediaSample sample{
+        .decode_time = start - reorder_delay, .presentation_time = start, .duration = span->start - start};
+    if (picture_ == Picture::black) {
+      sample.data = get_black_frame(bundle.index);
+      filler.header = get_black_video_header();
+    } else if (std::exchange(is_keyframe_due_, false)) {
+      sample.data = history_.get_frames().front().payload;
+      filler.header = make_video_header(sample.data);
+    } else {
+      sample.data = history_.get_repeat_frame();
+    }
+    sample.is_keyframe = filler.header.has_value();
+    filler.fragment = write_video_fragment(sample);
   }
   if (frames.empty()) return filler;
 
-  is_filling_ = false;
+  is_filling_ = is_keyframe_due_ = false;
   sample_end_ = span->end;
   tolerance_ = std::min((span->end - span->start) / 2, max_tolerance);
   if (frames.back().unit.has_flag(unit_flags::withheld)) {

@@ -2,6 +2,7 @@
 
 #include "media/cmaf/media_time.h"
 #include "media/cmaf/picture_history.h"
+#include "protocol/client/browser_messages.h"
 
 namespace tracksplit {
 
@@ -12,11 +13,15 @@ class PauseFiller {
   struct Filler {
     /// Empty if there is no pause, or if the picture is unknown.
     Bytes fragment;
-    bool is_black = false;
+    /// Set if the fragment is a keyframe.
+    std::optional<TrackHeader> header;
   };
 
   /// Returns what covers the time before `bundle`, which needs its audio only if it has no frame.
   Filler add_bundle(const Bundle& bundle, bool is_join_point);
+  /// Precedes the bundle of a held picture. If that is a lone keyframe, it becomes the next filler, for the
+  /// viewers who have joined since. A longer group would flash on the screens of all others.
+  void add_held_picture(const BundleVideo& picture);
 
  private:
   enum class Picture : uint8_t { unknown, decodable, black };
@@ -28,6 +33,8 @@ class PauseFiller {
   Picture picture_ = Picture::unknown;
   PictureHistory history_;
   bool is_filling_ = false;
+  /// The next filler is the only frame of `history_`.
+  bool is_keyframe_due_ = false;
   /// Of the last frame or filler.
   std::optional<Duration> sample_end_;
   /// A shorter pause needs no filler. Browsers tolerate one as long as the previous sample.

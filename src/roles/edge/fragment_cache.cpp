@@ -2,6 +2,7 @@
 
 #include "base/http/web_socket.h"
 #include "media/cmaf/frame_fragments.h"
+#include "media/h264/renditions.h"
 
 namespace tracksplit {
 namespace {
@@ -119,10 +120,16 @@ void FragmentCache::add_entry(size_t output_index) {
   Entry& entry = entries_.emplace_back();
   entry.outputs.resize(source.frame_prefixes.size());
   if (format_ != MediaFormat::h264_aac || rendition_ == audio_only_rendition) return;
+  if (source.has_held_picture) {
+    const auto picture = decode<BundleVideo>(source.get_video(all_renditions));
+    const VideoRenditions renditions = split_renditions(picture, h264::split_frame);
+    pause_filler_.add_held_picture(
+        renditions.empty() ? picture : renditions[std::min<size_t>(rendition_, renditions.size() - 1)]);
+  }
   const PauseFiller::Filler filler =
       pause_filler_.add_bundle(read_bundle(index, output_index), source.is_join_point);
   if (filler.fragment.empty()) return;
-  if (filler.is_black) entry.filler_header = web_socket::encode_message(get_black_video_header());
+  entry.filler_header = encode_header(filler.header);
   entry.filler = web_socket::encode_message(VideoFiller{filler.fragment});
 }
 

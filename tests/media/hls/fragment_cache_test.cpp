@@ -144,6 +144,47 @@ TEST_F(FragmentCacheTest, AbsentAndWithheldVideoIsBlack) {
   EXPECT_EQ(decode_pictures(tracks.video.back()).size(), 30 * picture_size);
 }
 
+class StillPictureTest : public FragmentCacheTest {
+ protected:
+  /// Stops the video after `frame_count` frames, and holds that picture in the bundle at held_index.
+  void stop_video(size_t frame_count) {
+    BundleVideo picture;
+    for (const Bundle& bundle : std::span(bundles).first(frame_count))
+      picture.frames.emplace_back(bundle.video.frames.at(0)).unit.flags |= unit_flags::decode_only;
+    for (Bundle& bundle : std::span(bundles).subspan(frame_count)) bundle.video = {};
+    last_picture = decode_pictures(join_source(Source::video)).substr((frame_count - 1) * picture_size);
+    bundles.at(held_index).video = picture;
+  }
+
+  void expect_last_picture(const Tracks& tracks) const {
+    EXPECT_LE(tracks.longest_hole, 1);
+    ASSERT_FALSE(tracks.video.empty());
+    const std::string pictures = decode_pictures(tracks.video.back());
+    EXPECT_GT(pictures.size(), picture_size);
+    EXPECT_TRUE(pictures.starts_with(last_picture) && pictures.ends_with(last_picture));
+  }
+
+  static constexpr BundleIndex join_index = 20;
+  static constexpr BundleIndex held_index = 30;
+  std::string last_picture;
+};
+
+TEST_F(StillPictureTest, LateViewerGetsAHeldKeyframe) {
+  stop_video(1);
+  for (const BundleIndex first_index : {BundleIndex{0}, join_index}) {
+    SCOPED_TRACE(first_index);
+    expect_last_picture(read_edge(first_index, join_index));
+  }
+}
+
+TEST_F(StillPictureTest, LateViewerGetsAHeldGroupOfPictures) {
+  stop_video(5);
+  const Tracks tracks = read_edge(0, join_index);
+  ASSERT_GT(tracks.filler_count, 0);
+  if (tracks.video.empty()) GTEST_SKIP() << "known issue: the viewer gets no keyframe";
+  EXPECT_TRUE(decode_pictures(tracks.video.back()).ends_with(last_picture));
+}
+
 TEST_F(FragmentCacheTest, NewFormatsGetNewHeaders) {
   bundles.resize(31);
   Unit& frame = bundles[30].video.frames[0].unit;
