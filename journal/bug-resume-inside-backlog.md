@@ -6,5 +6,5 @@
 - **Fix:** the suspension continues until the units no longer arrive over 1.5 times as fast as real time, for at most the connection's first 10 s. The age
   of the leader's last unit would overstate the backlog, because discarded units are reported meanwhile.
 - **Cost:** such a channel loses its backlog instead of showing it late.
-- **Not fixed:** the backlog of a channel that is not suspended still counts as fresh, so the cutoff can fall too late for it.
+- **Related:** [the backlog of a channel that is not suspended](bug-reconnect-backlog-counts-as-fresh.md).
 - **Test:** `InputPacingTest.SuspendedChannelDoesNotResumeInsideTheBacklogOfANewConnection`, which was seen to fail without the fix.

@@ -32,7 +32,8 @@ void LeaderStream::close(bool should_notify) {
 
 void LeaderStream::send_unit(Unit unit) {
   TRACKSPLIT_CHECK(!is_end_sent_);
-  unit_times_[unit.source].push_back({unit.sequence, runtime_.now()});
+  unit_times_[unit.source].push_back({unit.sequence, runtime_.now(), unit.timestamp});
+  if (runtime_.now() < backlog_deadline_) backlog_end_[unit.source] = unit_times_[unit.source].back();
   InputUnit message{key_, std::move(unit)};
   if (link_ != nullptr) {
     if (queue_ == nullptr && !has_deferred_units() && !is_holding_units()) {
@@ -168,8 +169,11 @@ Duration LeaderStream::get_age(const Unit& unit) const {
 Duration LeaderStream::get_lateness() const {
   Duration lateness{};
   for (const Source source : all_sources) {
-    if (!unit_times_[source].empty())
-      lateness = std::max(lateness, runtime_.now() - unit_times_[source].front().time);
+    if (unit_times_[source].empty()) continue;
+    const UnitTime& oldest = unit_times_[source].front();
+    lateness = std::max(lateness, runtime_.now() - oldest.time);
+    if (const auto& last = backlog_end_[source]; last && oldest.sequence < last->sequence)
+      lateness = std::max(lateness, runtime_.now() - last->time + (last->timestamp - oldest.timestamp));
   }
   return lateness;
 }
@@ -194,7 +198,8 @@ CarriedUnits LeaderStream::list_forwarded_units() const {
 void LeaderStream::apply_progress(const InputProgress& message) {
   const PublishProgress& progress = message.progress;
   is_answered_ = true;
-  is_resumption_pending_ = false;
+  if (std::exchange(is_resumption_pending_, false))
+    backlog_deadline_ = runtime_.now() + default_timing.get_reply_timeout();
   // From now on a leader that does not know the session must refuse it instead of letting it take over.
   session_.resumed_incarnation = key_.channel;
   if (progress.next_sequence.video > session_.first_sequence.video) references_.clear();

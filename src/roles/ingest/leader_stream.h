@@ -112,6 +112,7 @@ class LeaderStream {
   struct UnitTime {
     uint64_t sequence = 0;
     Instant time;
+    SourceTime timestamp;
   };
 
   void send_to_leader(const InputUnit& message);
@@ -144,6 +145,10 @@ class LeaderStream {
   SendQueue* queue_ = nullptr;
   /// When each unit of `window_` was added.
   PerSource<std::deque<UnitTime>> unit_times_;
+  /// A resumed session starts with the units that have waited in its publisher. They arrive before this time.
+  std::optional<Instant> backlog_deadline_;
+  /// The last of those units. The timestamps show how much older the others are.
+  PerSource<std::optional<UnitTime>> backlog_end_;
   PerSource<Duration> served_times_;
   PerSource<std::optional<SourceTime>> acknowledged_timestamps_;
   PerSource<uint64_t> rejected_end_;
