@@ -429,7 +429,9 @@ bool ViewerSession::skip_overlap() {
   if (feed_->get_range() && *next_bundle_ >= feed_->get_range()->end) return false;
   // Only an accepted viewer is told of these states. The filter stays for a further successor.
   if (feed_->is_ended() || feed_->get_status().is_lost) return true;
-  if (!overlap_filter_->has_overlap()) return !feed_->get_suspension_reason().empty();
+  // A successor that is lost before its first bundle has its acknowledged units in its salvage.
+  if (!overlap_filter_->has_overlap())
+    return feed_->get_status().has_only_salvage || !feed_->get_suspension_reason().empty();
   if (context_.runtime.get_observed_time() - transition_time_ >= stall_timeout) {
     close({.code = ErrorCode::cursor_expired,
            .message = fmt::format("incarnation={} has no keyframe after the viewer's last timestamp within "

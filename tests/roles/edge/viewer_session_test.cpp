@@ -269,6 +269,27 @@ TEST_F(NativeSessionTest, ViewerRequestsTheLiveSalvageAgainWhenAnotherMergerServ
             channel.released_ends[0] + channel.salvage_bundle_count + recording.get_next_bundle());
 }
 
+TEST_F(NativeSessionTest, ViewerGetsTheLiveSalvageOfASuccessorWithoutABundle) {
+  const Recording& recording = add_viewer();
+  simulation.run_for(1s);
+  channel.is_ended = channel.is_interrupted = true;
+  ScriptedChannel& successor = add_channel(ChannelId{20});
+  successor.is_stalled = {true, true};
+  successor.announces_catch_up = true;
+  successor.salvage_bundle_count = 5;
+  simulation.run_for(500ms);
+
+  ChannelEntry& entry = view.channels.at(ChannelId{20});
+  entry.is_interrupted = true;
+  entry.last_copy = successor.leader;
+  add_channel(ChannelId{30});
+  simulation.run_for(2010ms);
+  ASSERT_EQ(successor.released_ends[0], 0);
+  EXPECT_EQ(recording.accepted_cursors.back(), (Cursor{ChannelId{30}, 0}));
+  EXPECT_EQ(recording.arrival_times.size(),
+            channel.released_ends[0] + successor.salvage_bundle_count + recording.get_next_bundle());
+}
+
 TEST_F(NativeSessionTest, PackagerGetsTheTailOfALiveSalvage) {
   channel.announces_catch_up = channel.has_salvage_tail = true;
   channel.salvage_bundle_count = 5;
