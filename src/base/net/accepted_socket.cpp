@@ -4,6 +4,14 @@
 
 namespace tracksplit {
 
+size_t decrypt_socket_input(int socket, TlsSession& tls, std::span<const uint8_t> ciphertext,
+                            std::span<uint8_t> plaintext) {
+  const size_t size = tls.decrypt(ciphertext, plaintext);
+  // A peer that performs a bidirectional TLS shutdown sends no FIN until this side closes.
+  if (tls.has_received_close_notify()) shutdown(socket, SHUT_RD);
+  return size;
+}
+
 bool receive_plaintext(int socket, TlsSession* tls, std::string& plaintext) {
   std::array<uint8_t, TlsSession::max_record_size> received;
   const ssize_t size = recv(socket, received.data(), received.size(), 0);
@@ -15,7 +23,7 @@ bool receive_plaintext(int socket, TlsSession* tls, std::string& plaintext) {
   try {
     std::array<uint8_t, 2 * TlsSession::max_record_size> decrypted;
     plaintext.append(reinterpret_cast<const char*>(decrypted.data()),
-                     tls->decrypt(std::span(received).first(size), decrypted));
+                     decrypt_socket_input(socket, *tls, std::span(received).first(size), decrypted));
     return true;
   } catch (const TlsError&) {
     return false;

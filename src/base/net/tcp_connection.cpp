@@ -132,6 +132,7 @@ void TcpConnection::close_transport() {
     context_.poller.remove(socket_.get());
     if (tls_ != nullptr) {
       tls_->encrypt(output_, SIZE_MAX);
+      tls_->answer_close_notify();
       output_ = std::exchange(tls_->get_output(), {});
     }
     if (previous_state == State::open || !output_.empty()) {
@@ -297,7 +298,8 @@ ssize_t TcpConnection::receive_encrypted(std::span<uint8_t> free_space, size_t& 
   const ssize_t result = recv(socket_.get(), ciphertext.data(), max_size, 0);
   if (result <= 0) return result;
   is_full = static_cast<size_t>(result) == max_size;
-  plaintext_size = tls_->decrypt(std::span(ciphertext).first(result), free_space);
+  plaintext_size =
+      decrypt_socket_input(socket_.get(), *tls_, std::span(ciphertext).first(result), free_space);
   if (!tls_->get_output().empty() || !output_.empty()) schedule_flush();
   return result;
 }

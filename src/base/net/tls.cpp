@@ -186,6 +186,14 @@ TlsSession::~TlsSession() { SSL_free(handle_); }
 
 bool TlsSession::is_established() const { return SSL_is_init_finished(handle_) == 1; }
 
+bool TlsSession::has_received_close_notify() const {
+  return (SSL_get_shutdown(handle_) & SSL_RECEIVED_SHUTDOWN) != 0;
+}
+
+void TlsSession::answer_close_notify() {
+  if (has_received_close_notify() && is_established()) SSL_shutdown(handle_);
+}
+
 CertificateNames TlsSession::get_certificate_names() const {
   return {get_common_name(SSL_get_certificate(handle_)), get_common_name(SSL_get0_peer_certificate(handle_))};
 }
@@ -201,7 +209,6 @@ size_t TlsSession::decrypt(std::span<const uint8_t> ciphertext, std::span<uint8_
   }
   input_ = {};
   const int error = SSL_get_error(handle_, 0);
-  // After a close_notify, the end of the TCP stream reports the close.
   if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_ZERO_RETURN) return total_size;
   const long verify_result = SSL_get_verify_result(handle_);
   throw TlsError(verify_result == X509_V_OK

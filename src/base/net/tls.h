@@ -73,6 +73,9 @@ class TlsSession {
   ~TlsSession();
 
   bool is_established() const;
+  bool has_received_close_notify() const;
+  /// Appends a close_notify to get_output() if the peer has sent one. Nothing can be encrypted after that.
+  void answer_close_notify();
   CertificateNames get_certificate_names() const;
   /// Consumes all of `ciphertext` and returns the size written to `plaintext`, which must be larger by
   /// max_record_size. Throws TlsError, after which get_output() may hold an alert for the peer.

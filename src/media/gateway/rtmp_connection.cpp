@@ -3,6 +3,7 @@
 #include <openssl/ssl.h>
 
 #include "base/core/timing.h"
+#include "base/net/accepted_socket.h"
 #include "media/gateway/stream_name.h"
 
 namespace tracksplit {
@@ -79,7 +80,9 @@ void RtmpConnection::read_input() {
   try {
     const ByteSpan input = ByteSpan(buffer).first(size);
     std::array<uint8_t, read_size + TlsSession::max_record_size> plaintext;
-    session_.add_input(tls_ ? ByteSpan(plaintext.data(), tls_->decrypt(input, plaintext)) : input);
+    session_.add_input(
+        tls_ ? ByteSpan(plaintext.data(), decrypt_socket_input(socket_.get(), *tls_, input, plaintext))
+             : input);
     if (session_.take_truncation()) report_loss("sends truncated FLV tags, which are dropped");
   } catch (const MediaError& error) {
     refuse_stream(error.what());

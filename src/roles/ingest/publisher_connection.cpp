@@ -602,6 +602,7 @@ void PublisherConnection::leave_incarnation(ChannelId channel) {
   if (state_ != State::accepted || pending_error_) return close_with_error(error);
   send_error(error);
   set_state(State::leaving);
+  context_.references.mark_incarnation_lost(channel, request_.session.id);
   connection_->set_reading_paused(false);
 }
 

@@ -12,6 +12,7 @@ std::shared_ptr<ReferenceFrames> ReferenceForwarder::get_references(const std::s
     session = {name, session_id, std::make_shared<ReferenceFrames>(), runtime_.now()};
   }
   session.interruption_timestamp.reset();
+  session.is_incarnation_lost = false;
   return session.references;
 }
 
@@ -20,6 +21,11 @@ void ReferenceForwarder::set_interruption(ChannelId channel, uint64_t session_id
   const auto item = sessions_.find(channel);
   if (item != sessions_.end() && item->second.id == session_id)
     item->second.interruption_timestamp = last_timestamp;
+}
+
+void ReferenceForwarder::mark_incarnation_lost(ChannelId channel, uint64_t session_id) {
+  const auto item = sessions_.find(channel);
+  if (item != sessions_.end() && item->second.id == session_id) item->second.is_incarnation_lost = true;
 }
 
 void ReferenceForwarder::handle_tick() {
@@ -32,8 +38,10 @@ void ReferenceForwarder::handle_tick() {
       item = sessions_.erase(item);
       continue;
     }
+    // The successor's leader does not wait for the old connection to close.
+    const bool is_publishing = is_connected && !session.is_incarnation_lost;
     const ChannelEntry* latest =
-        is_connected ? nullptr : directory_.find_channel_by_name(session.channel_name);
+        is_publishing ? nullptr : directory_.find_channel_by_name(session.channel_name);
     if (latest != nullptr && latest->is_continuation_of(channel)) {
       set_successor(session, latest->id);
       forward_frames(channel, session);
@@ -45,11 +53,16 @@ void ReferenceForwarder::handle_tick() {
 void ReferenceForwarder::forward_frames(ChannelId channel, Session& session) {
   Link* link = leaders_.find_leader_link(session.successor);
   const LinkId link_id = link == nullptr ? LinkId::none : link->get_id();
-  if (std::exchange(session.leader_link, link_id) == link_id || link == nullptr) return;
-  if (session.interruption_timestamp && link->get_peer_version() >= InterruptedSession::min_protocol_version)
+  const bool is_new_link = std::exchange(session.leader_link, link_id) != link_id;
+  if (link == nullptr) return;
+  if (is_new_link) session.forwarded_sequences.clear();
+  if (is_new_link && session.interruption_timestamp &&
+      link->get_peer_version() >= InterruptedSession::min_protocol_version)
     link->send(InterruptedSession{{session.successor}, channel, session.id, *session.interruption_timestamp});
-  for (const Unit& frame : session.references->get_frames())
-    link->send(ReferenceFrame{{session.successor}, session.id, frame});
+  for (const Unit& frame : session.references->get_frames()) {
+    if (session.forwarded_sequences.insert(frame.sequence).second)
+      link->send(ReferenceFrame{{session.successor}, session.id, frame});
+  }
 }
 
 void ReferenceForwarder::set_successor(Session& session, ChannelId successor) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "adapters/directory/leader_tracker.h"
 #include "base/core/reference_frames.h"
 
@@ -19,6 +21,8 @@ class ReferenceForwarder {
                                                   uint64_t session_id);
   /// See InterruptedSession. An empty `last_timestamp` withdraws it.
   void set_interruption(ChannelId channel, uint64_t session_id, std::optional<SourceTime> last_timestamp);
+  /// The connection has reported `incarnation_lost`, so its frames are forwarded although it is still open.
+  void mark_incarnation_lost(ChannelId channel, uint64_t session_id);
   void handle_tick();
 
  private:
@@ -32,6 +36,9 @@ class ReferenceForwarder {
     /// The frames were sent on it. A leader keeps them only in memory, so the next one needs them again.
     LinkId leader_link = LinkId::none;
     std::optional<SourceTime> interruption_timestamp;
+    bool is_incarnation_lost = false;
+    /// The frames that were sent on `leader_link`.
+    std::set<uint64_t> forwarded_sequences;
   };
 
   void forward_frames(ChannelId channel, Session& session);

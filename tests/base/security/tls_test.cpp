@@ -1,9 +1,12 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <openssl/ssl.h>
 
 #include <thread>
 
 #include "app/launcher/temporary_directory.h"
 #include "base/net/event_loop.h"
+#include "base/net/socket.h"
 #include "base/security/credentials.h"
 
 namespace tracksplit {
@@ -101,6 +104,48 @@ TEST_F(TlsTest, HandshakeThreadsPassOnTheInputThatFollowsTheHandshake) {
       exchange({.handshake_thread_count = 2, .client_port_tls = make_context(TlsUsage::server, files_)},
                {.tls = make_context(TlsUsage::pinned_client, files_)}, messages);
   EXPECT_TRUE(result.received_by_client == messages);
+}
+
+// The client sends no FIN until it has received the server's close_notify.
+TEST_F(TlsTest, CloseNotifyClosesTheConnectionAfterItsInputAndIsAnswered) {
+  const auto client_context = make_context(TlsUsage::client, {.authority = files_.authority});
+  ByteQueue frames;
+  for (const std::string_view text : {"first", "last"}) write_frame(frames, Text{Bytes::copy_from(text)});
+  std::string input;
+  for (const Bytes& slice : frames.get_slices()) input += slice.as_text();
+
+  for (const size_t thread_count : {0, 1}) {
+    EventLoop loop(
+        {.handshake_thread_count = thread_count, .client_port_tls = make_context(TlsUsage::server, files_)});
+    std::unique_ptr<Connection> accepted;
+    std::vector<std::string> received;
+    const auto resume_timer = loop.create_timer([&] { accepted->set_reading_paused(false); });
+    const auto listener = loop.listen_for_clients("127.0.0.1:0", [&](auto connection) {
+      accepted = std::move(connection);
+      accepted->set_handlers({.on_frame =
+                                  [&](const Frame& frame) {
+                                    received.emplace_back(decode<Text>(frame.body).content.as_text());
+                                    accepted->set_reading_paused(true);
+                                    resume_timer->start_at(loop.now() + 5ms);
+                                  },
+                              .on_close = [&](const std::string&) { loop.stop(); }});
+    });
+    const UniqueDescriptor socket = start_connect(resolve_address(listener->get_address()));
+    ASSERT_EQ(fcntl(socket.get(), F_SETFL, 0), 0);
+    const timeval timeout{.tv_sec = 20};
+    ASSERT_EQ(setsockopt(socket.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout), 0);
+    std::thread server_thread([&] { loop.run(); });
+
+    const std::unique_ptr<SSL, decltype(&SSL_free)> client(SSL_new(client_context->get_handle()), SSL_free);
+    SSL_set_fd(client.get(), socket.get());
+    EXPECT_EQ(SSL_connect(client.get()), 1);
+    EXPECT_EQ(SSL_write(client.get(), input.data(), static_cast<int>(input.size())), std::ssize(input));
+    EXPECT_EQ(SSL_shutdown(client.get()), 0);
+    EXPECT_EQ(SSL_shutdown(client.get()), 1) << "thread_count=" << thread_count;
+    loop.stop();
+    server_thread.join();
+    EXPECT_THAT(received, testing::ElementsAre("first", "last")) << "thread_count=" << thread_count;
+  }
 }
 
 TEST_F(TlsTest, SharedFramesStayInOrderWhenTheSocketFillsUp) {

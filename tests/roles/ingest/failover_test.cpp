@@ -273,6 +273,44 @@ TEST_F(IngestFailoverTest, EachLeaderOfASuccessorGetsTheReferenceFramesOnce) {
   }
 }
 
+TEST_F(IngestFailoverTest, SuccessorGetsTheReferenceFramesBeforeTheOldConnectionCloses) {
+  simulation.run_for(1s);
+  bool is_accepted = false;
+  bool is_closed = false;
+  std::optional<Error> error;
+  const auto connection = client_host.connect(addresses[0]);
+  connection->set_handlers({.on_frame =
+                                [&](const Frame& frame) {
+                                  is_accepted |= frame.type == PublishAccepted::type;
+                                  dispatch_frame<Error>(frame,
+                                                        [&](const Error& message) { error = message; });
+                                },
+                            .on_close = [&](const std::string&) { is_closed = true; }});
+  connection->send(PublishRequest{.channel = make_request(), .session = {.id = 1}});
+  ASSERT_TRUE(simulation.run_until([&] { return is_accepted; }, 3s));
+  connection->send(PublishUnit{make_unit(Source::video, 0)});
+  simulation.run_for(100ms);
+
+  state.last_lost_channel = ChannelId{1};
+  state.channels[ChannelId{1}].is_interrupted = true;
+  state.channels[ChannelId{2}] = state.channels[ChannelId{1}];
+  state.channels[ChannelId{2}].id = ChannelId{2};
+  state.channels[ChannelId{2}].timeline_start = ChannelId{1};
+  elect_merger(0);
+  ASSERT_TRUE(simulation.run_until([&] { return error.has_value(); }, 3s));
+  ASSERT_EQ(error->code, ErrorCode::incarnation_lost);
+  ASSERT_TRUE(simulation.run_until([&] { return mergers[0]->get_reference_frame_count() > 0; }, 3s));
+  EXPECT_FALSE(is_closed);
+
+  // This frame was in flight at the error.
+  Unit delta_frame = make_unit(Source::video, 1);
+  delta_frame.flags = 0;
+  connection->send(PublishUnit{delta_frame});
+  simulation.run_for(1s);
+  EXPECT_TRUE(is_closed);
+  EXPECT_EQ(mergers[0]->get_reference_frame_count(), 2);
+}
+
 TEST_F(IngestFailoverTest, LaggingQuorumOnlyDelaysIfNoNewIncarnationCanBePlaced) {
   start_publisher(addresses);
   state.can_place_channel = false;
