@@ -6,3 +6,5 @@
 - **Fix:** That of [the skipped incarnation](bug-skipped-incarnation.md).
 - **Cost:** None.
 - **Test:** `ViewerSessionTest.ViewerReadsEveryIncarnationOfItsTimelineAfterTheNextShowHasStarted`.
+- **The simulator had shown it too:** in 0.3.0, `shortages_and_faults` seed 70191 has a viewer that never finishes. Its incarnation loses its quorum, the successor ends after 110 ms,
+  and the publisher starts a new show. A reviewer, a model, applied only this fix to 0.3.0: the viewer then moves to the successor and finishes, and the seed passes.
