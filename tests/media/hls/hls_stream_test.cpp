@@ -325,6 +325,7 @@ TEST_F(MissingFileTest, LastFilesOfAnotherEdgeAreRetryable) {
   ASSERT_NO_FATAL_FAILURE(end_edges_at_different_bundles(edges));
   for (const size_t index : {0, 1})
     EXPECT_THAT(list_statuses(*edges[index], *edges[1 - index]), testing::IsSubsetOf({200U, 503U}));
+  EXPECT_EQ(read_file(*edges[1], list_files(*edges[0], "video").at(1)).first, 200);
   EXPECT_EQ(read_file(*edges[0], "video/segment-999.m4s").first, 404);
 }
 
@@ -332,6 +333,7 @@ TEST_F(MissingFileTest, OldestSegmentsOfAnotherEdgeAreRetryableUntilTheyExpire) 
   const auto [warm, cold] = start_edges_with_short_retention();
   EXPECT_THAT(list_statuses(*cold, *warm), testing::IsSubsetOf({200U, 503U}));
   const std::vector<std::string> paths = list_files(*warm, "video");
+  EXPECT_EQ(read_file(*cold, paths.back()).first, 200);
   append_bundles(60s, 1);
   simulation.run_for(1s);
   EXPECT_EQ(read_file(*cold, paths.at(1)).first, 404);
