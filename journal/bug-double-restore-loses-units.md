@@ -8,5 +8,5 @@
 - **Cost:** such a leader ends its log up to 500 ms later.
 - **What remains:** the units are in no disk and no memory if the ingest fails too, or if the third merger restarts after the ingest has released them. The ingest keeps at most 5 s or 4 MiB, and a unit
   that follows a gap which the rolled-back log has recorded meanwhile cannot be logged.
-- **Test:** `DoubleRestoreTest`, seen to fail without the fix. `KnownLossTest.BackupsOfTwoMergersAreRestoredWhileTheIngestRestarts` is the expected failure.
+- **Test:** `DoubleRestoreTest`, seen to fail without the fix. `LossyRestoreTest` has the expected failures.
   `UnitLossTest.LogOfTwoRolledBackDisksEndsWithAnError` now restarts the ingest too, because it needs a loss.

@@ -1,5 +1,6 @@
 // Expected failures at a lost quorum; see tests/known_issues/README.md.
 
+#include "roles/ingest/retained_units.h"
 #include "simulation/checks/unit_loss_fixture.h"
 
 namespace tracksplit {
@@ -22,6 +23,49 @@ TEST_F(KnownLossTest, LiveViewerGetsTheUnitsOfAnAbsentMajorityIfTheIngestFailsTo
   ASSERT_THAT(subtract_units(skipped_units, exposed_units), IsEmpty());
   if (!skipped_units.empty())
     GTEST_SKIP() << "known issue: the viewer has skipped unit_count=" << skipped_units.size() << " units";
+}
+
+/// A live viewer reads the channel while `replicas[2]` lags.
+class AbsentMajorityTest : public UnitLossTest {
+ protected:
+  void start_lag() {
+    ASSERT_NO_FATAL_FAILURE(start_channel());
+    add_viewer({first_incarnation, 0}, false);
+    run_for(1s);
+    ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
+  }
+
+  /// Kills the majority, and skips the test if the viewer lacks only units that `replicas[2]` lacks too.
+  void expect_every_unit_without_majority() {
+    ASSERT_NO_FATAL_FAILURE(record_acknowledged_units());
+    exposed_units = subtract_units(acknowledged_units, list_stored_units(*replicas[2]));
+    for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
+    while (get_cluster().list_nodes(Role::merger).size() < 5) get_cluster().add_node(Role::merger);
+    run_for(5s);
+    ASSERT_EQ(get_workload().get_incarnation_count(), 2);
+    skipped_units = subtract_units(acknowledged_units, recordings.front().units);
+    ASSERT_THAT(subtract_units(skipped_units, exposed_units), IsEmpty());
+    if (!skipped_units.empty())
+      GTEST_SKIP() << "known issue: the viewer has skipped unit_count=" << skipped_units.size() << " units";
+  }
+};
+
+TEST_F(AbsentMajorityTest, LiveViewerGetsEveryUnitIfThePreviousIngestFails) {
+  plan.cluster.node_counts[Role::ingest] = 2;
+  ASSERT_NO_FATAL_FAILURE(start_lag());
+  // The publisher moves from the first ingest to the second.
+  get_network().reset_connections(get_workload().get_publisher_host());
+  run_for(300ms);
+  SimulatedCluster::kill_node(*get_cluster().list_nodes(Role::ingest).front());
+  expect_every_unit_without_majority();
+}
+
+TEST_F(AbsentMajorityTest, LiveViewerGetsEveryUnitIfTheLagExceedsTheRetainedUnits) {
+  // A spare merger would replace the lagging replica.
+  plan.cluster.node_counts[Role::merger] = 3;
+  ASSERT_NO_FATAL_FAILURE(start_lag());
+  run_for(RetainedUnits::max_duration + 1s);
+  expect_every_unit_without_majority();
 }
 
 TEST_F(KnownLossTest, LiveSalvageHasTheCaptionsThatWereLateAtItsStart) {
@@ -59,24 +103,41 @@ TEST_F(KnownLossTest, IncompleteLastCopyEndsWithAnErrorIfThePublisherAndTheInges
   EXPECT_EQ(output.error->code, ErrorCode::cursor_expired);
 }
 
-TEST_F(KnownLossTest, BackupsOfTwoMergersAreRestoredWhileTheIngestRestarts) {
-  ASSERT_NO_FATAL_FAILURE(start_channel());
-  const std::array backups{replicas[0]->data, replicas[1]->data};
-  ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
-  for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
-  restart_nodes(Role::ingest);
-  get_network().heal_partitions();
-  for (const size_t index : {0, 1}) {
-    get_cluster().roll_back_node(*replicas[index], backups[index]);
-    get_cluster().start_node(*replicas[index]);
+class LossyRestoreTest : public UnitLossTest {
+ protected:
+  /// Rolls the majority back while `replicas[2]` lags. `inject_fault` runs while the majority is down.
+  void expect_every_unit_after_restore(const std::function<void()>& inject_fault) {
+    ASSERT_NO_FATAL_FAILURE(start_channel());
+    const std::array backups{replicas[0]->data, replicas[1]->data};
+    ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
+    for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
+    inject_fault();
+    get_network().heal_partitions();
+    for (const size_t index : {0, 1}) {
+      get_cluster().roll_back_node(*replicas[index], backups[index]);
+      get_cluster().start_node(*replicas[index]);
+    }
+    run_for(3s);
+    UnitSet missing_units = acknowledged_units;
+    for (const SimulatedNode* merger : replicas)
+      missing_units = subtract_units(missing_units, list_stored_units(*merger));
+    ASSERT_THAT(subtract_units(missing_units, exposed_units), IsEmpty());
+    if (!missing_units.empty())
+      GTEST_SKIP() << "known issue: no disk has missing_count=" << missing_units.size() << " units";
   }
-  run_for(3s);
-  UnitSet missing_units = acknowledged_units;
-  for (const SimulatedNode* merger : replicas)
-    missing_units = subtract_units(missing_units, list_stored_units(*merger));
-  ASSERT_THAT(subtract_units(missing_units, exposed_units), IsEmpty());
-  if (!missing_units.empty())
-    GTEST_SKIP() << "known issue: no disk has missing_count=" << missing_units.size() << " units";
+};
+
+TEST_F(LossyRestoreTest, BackupsOfTwoMergersAreRestoredWhileTheIngestRestarts) {
+  expect_every_unit_after_restore([this] { restart_nodes(Role::ingest); });
+}
+
+TEST_F(LossyRestoreTest, BackupsOfTwoMergersAreRestoredAfterTheThirdHasRestarted) {
+  expect_every_unit_after_restore([this] {
+    // The ingest has released its retained units afterwards.
+    run_for(2 * RetainedUnits::max_duration);
+    SimulatedCluster::kill_node(*replicas[2]);
+    get_cluster().start_node(*replicas[2]);
+  });
 }
 
 TEST_F(KnownLossTest, ViewerWithDefaultOptionsGetsConsecutiveIndexesAtALiveSalvage) {
