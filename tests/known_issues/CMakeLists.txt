@@ -19,4 +19,3 @@ add_known_seeds_test(shortages shortages "stall|needless_suspension|wrong_surviv
                      --seed-count 100)
 add_known_seeds_test(double_failures double_failures "stall" --first-seed 1001 --seed-count 200)
 add_known_seeds_test(slow_last_copy double_failures "stall" --first-seed 860233 --seed-count 1)
-add_known_seeds_test(delayed_history playout_delays "stall" --first-seed 960088 --seed-count 1)

@@ -86,4 +86,19 @@ void EntryCache::drop_before(LogIndex index) {
   }
 }
 
+void EntryCache::compact_before(LogIndex index, size_t max_size) {
+  size_t size = 0;
+  for (uint64_t ordinal = blocks_.get_end(); ordinal-- > blocks_.get_first();) {
+    Block& block = blocks_[ordinal];
+    if (block.get_end_index() > index) continue;
+    size += block.entries.bytes.size();
+    if (size > max_size) return drop_before(block.get_end_index());
+    if (std::exchange(block.is_copied, true)) continue;
+    const ByteChain bytes = std::exchange(block.entries.bytes, {});
+    block.entries.bytes.append(bytes.get_slices().size() == 1
+                                   ? Bytes::copy_from(bytes.join_slices().as_text())
+                                   : bytes.join_slices());
+  }
+}
+
 }  // namespace tracksplit

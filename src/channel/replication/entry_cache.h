@@ -23,6 +23,9 @@ class EntryCache {
   void truncate(LogIndex index);
   /// Removes the blocks that hold only entries before `index`.
   void drop_before(LogIndex index);
+  /// Keeps at most `max_size` bytes of the blocks that hold only entries before `index`. It copies those,
+  /// because a block can share receive buffers that hold mostly other channels' data.
+  void compact_before(LogIndex index, size_t max_size);
   void prefetch_members() const {
     blocks_.prefetch_back();
     open_block_.prefetch_end();
@@ -32,6 +35,7 @@ class EntryCache {
   struct Block {
     LogIndex first_index{};
     EncodedEntries entries;
+    bool is_copied = false;
 
     LogIndex get_end_index() const { return first_index + entries.count; }
   };

@@ -17,6 +17,8 @@ constexpr size_t max_checkpoints_per_second = 16;
 constexpr Duration early_expiry_interval = 100ms;
 /// After a failover, edges resume slightly before the latest checkpoint.
 constexpr size_t resume_checkpoint_count = 2;
+/// Bounds the memory that a playout delay adds to a replica.
+constexpr size_t max_playout_cache_size = 64 * 1024 * 1024;
 /// Appends are written in chunks of about this size, because the store must decode a larger one to split it.
 constexpr size_t write_chunk_size = 64 * 1024;
 
@@ -176,6 +178,22 @@ void ReplicaLog::truncate_from(LogIndex index) {
   ++truncation_count_;
 }
 
+LogIndex ReplicaLog::find_resume_base(Duration delay) const {
+  const auto& checkpoints = outline_.get_checkpoints();
+  size_t offset = count_checkpoints(commit_index_);
+  if (offset-- == 0) return get_base_index();
+  const SourceTime resume_time = checkpoints[offset].value.output_time - delay;
+  while (offset > 0 && delay > 0us && checkpoints[offset].value.output_time > resume_time) --offset;
+  return find_replay_base(checkpoints[offset].index, resume_checkpoint_count);
+}
+
+// Live viewers resume as far back as their delay, and must not wait for the disk.
+void ReplicaLog::trim_cache() {
+  cache_.drop_before(find_resume_base(compute_max_viewer_delay(config_)) + 1);
+  if (config_.request.playout_delay > 0us)
+    cache_.compact_before(find_resume_base(compute_max_output_delay(config_)) + 1, max_playout_cache_size);
+}
+
 void ReplicaLog::trim_entries(Instant now) {
   const auto& checkpoints = outline_.get_checkpoints();
   const size_t committed_count = count_checkpoints(commit_index_);
@@ -186,13 +204,7 @@ void ReplicaLog::trim_entries(Instant now) {
   if (latest.index > get_synced_index()) return;
   trimmed_checkpoint_index_ = latest.index;
 
-  // The live viewers of a delayed output resume that much further back, and must not wait for the disk.
-  const SourceTime resume_time = latest.value.output_time - compute_max_output_delay(config_);
-  size_t resume_offset = committed_count - 1;
-  while (resume_offset > 0 && resume_time < latest.value.output_time &&
-         checkpoints[resume_offset].value.output_time > resume_time)
-    --resume_offset;
-  cache_.drop_before(find_replay_base(checkpoints[resume_offset].index, resume_checkpoint_count) + 1);
+  trim_cache();
 
   // Retention counts both source time and time since the commit. Source time alone would expire a backlog
   // that was output in one burst before viewers could read it.

@@ -147,6 +147,9 @@ class ReplicaLog {
   /// Returns the index before the entries that the last `checkpoint_count` checkpoints up to `max_index`
   /// need.
   LogIndex find_replay_base(LogIndex max_index, size_t checkpoint_count) const;
+  /// Returns the index before the entries that a live viewer with `delay` needs in order to resume.
+  LogIndex find_resume_base(Duration delay) const;
+  void trim_cache();
   size_t count_checkpoints(LogIndex max_index) const;
   void truncate_from(LogIndex index);
   /// Retention has expired the entries up to `last_removed_index`, which completes the history.

@@ -2,6 +2,8 @@
 
 #include "channel/replication/replica_log.h"
 
+#include "base/core/output_delay.h"
+
 namespace tracksplit {
 namespace {
 
@@ -63,7 +65,10 @@ HistoryReply ReplicaLog::make_history_reply(EntryId last_entry, std::span<const 
 void ReplicaLog::add_history(const HistoryReply& reply, Instant now) {
   if (!state_.is_history_missing || reply.last_entry != state_.base.last_removed || reply.entries.count == 0)
     return;
+  const bool is_within_delay = config_.request.playout_delay > 0us &&
+                               find_resume_base(compute_max_viewer_delay(config_)) == get_base_index();
   prepend_entries(reply.base, reply.entries);
+  if (is_within_delay) cache_.prepend(reply.base.last_removed.index + 1, {reply.entries});
   const LogIndex index = reply.last_entry.index;
   commit_times_.insert(std::ranges::lower_bound(commit_times_, index, {}, &Indexed<Instant>::index),
                        {index, now - reply.commit_age});

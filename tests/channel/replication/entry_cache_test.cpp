@@ -28,6 +28,15 @@ TEST(EntryCacheTest, PrependsOnlyBlocksThatReachItsEntries) {
   EXPECT_EQ(list_ids(cache.get_entries(LogIndex{1}, SIZE_MAX)), (std::vector<uint32_t>{1, 2, 3, 4}));
 }
 
+TEST(EntryCacheTest, CompactionKeepsTheNewestBlocksThatFit) {
+  EntryCache cache(LogIndex{1});
+  for (const uint32_t id : {3, 10, 17, 24, 31}) cache.append(encode_entries(std::array{make_entry(id)}));
+  const size_t block_size = cache.get_entries(LogIndex{5}, SIZE_MAX).bytes.size();
+  cache.compact_before(LogIndex{4}, 2 * block_size);
+  ASSERT_EQ(cache.get_first_index(), LogIndex{2});
+  EXPECT_EQ(list_ids(cache.get_entries(LogIndex{2}, SIZE_MAX)), (std::vector<uint32_t>{10, 17, 24, 31}));
+}
+
 TEST(EntryCacheTest, AgreesWithAPlainListUnderRandomOperations) {
   std::mt19937 random(1);  // NOLINT(cert-msc32-c, cert-msc51-cpp)
   EntryCache cache(LogIndex{});

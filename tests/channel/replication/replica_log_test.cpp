@@ -142,6 +142,29 @@ TEST_F(ReplicaLogTest, CopiedHistoryExpiresWhenItsOriginalDoes) {
   EXPECT_FALSE(copy.is_history_pending());
 }
 
+TEST_F(ReplicaLogTest, HistoryWithinThePlayoutDelayIsCachedUntilItIsReleased) {
+  write_ten_seconds();
+  ReplicaLog copy({.config = {.request = {.playout_delay = 4s}, .retention = 60s}});
+  LogSuffix head = log.get_cached_suffix(LogIndex{10}, SIZE_MAX);
+  head.base_membership.emplace();
+  ASSERT_TRUE(copy.merge_suffix(head));
+  copy.advance_commit_index(LogIndex{11});
+  log.read_history(head.previous, Instant(),
+                   [&](const HistoryReply& reply) { copy.add_history(reply, Instant()); });
+  sync();
+  EXPECT_TRUE(copy.is_cached(LogIndex{7}));
+  for (uint64_t second = 10; second < 16; ++second) {
+    copy.append({Term{1}, CheckpointRecord{.replay_from = LogIndex{second + 2},
+                                           .output_time = SourceTime(second * 1s)}});
+    copy.write_new_entries();
+  }
+  copy.set_synced_write_count(UINT64_MAX);
+  copy.advance_commit_index(LogIndex{17});
+  copy.trim_entries(Instant());
+  EXPECT_FALSE(copy.is_cached(LogIndex{9}));
+  EXPECT_TRUE(copy.is_cached(LogIndex{12}));
+}
+
 // A replica that has fetched its log without a leader has been told no commit index.
 TEST_F(ReplicaLogTest, OutdatedLogAcceptsTheSalvageOfAReplicaWithoutACommitIndex) {
   append_term(Term{1}, 0);
