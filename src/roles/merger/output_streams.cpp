@@ -44,21 +44,35 @@ OutputStreams::~OutputStreams() {
   }
 }
 
-BundleIndex OutputStreams::find_delayed_join_bundle() const {
-  BundleIndex bundle = last_join_bundle_;
-  if (max_viewer_delay_ == 0us) return bundle;
+OutputStreams::JoinPoint OutputStreams::find_delayed_join_point() const {
+  JoinPoint point{last_join_bundle_};
+  if (max_viewer_delay_ == 0us) return point;
+  const Duration playout_delay = log_.get_config().request.playout_delay;
+  point.awaits_history = playout_delay > 0us && log_.is_history_pending();
   constexpr BundleIndex any_bundle = std::numeric_limits<BundleIndex>::max();
   for (auto index = log_.find_checkpoint(any_bundle, log_.get_commit_index()); index;
        index = log_.find_checkpoint(any_bundle, *index - 1)) {
-    if (*index == LogIndex{}) return 0;
+    if (*index == LogIndex{}) return {};
     const auto snapshot = decode<ChannelSnapshot>(log_.get_checkpoint(*index).snapshot);
+    const std::optional<SourceTime> time = snapshot.input.find_last_timestamp();
+    const auto is_due = [&](Duration delay) {
+      return time && clock_.compute_hold_time(*time, delay, runtime_.now()) == 0us;
+    };
+    if (is_due(playout_delay)) point.awaits_history = false;
     if (!log_.find_checkpoint(snapshot.outputs.last_join_bundle, *index)) break;
-    bundle = std::min(bundle, snapshot.outputs.last_join_bundle);
-    const auto& sources = snapshot.input.sources;
-    const auto time = std::max(sources.video.last_timestamp, sources.audio.last_timestamp);
-    if (time && clock_.compute_hold_time(*time, max_viewer_delay_, runtime_.now()) == 0us) break;
+    point.bundle = std::min(point.bundle, snapshot.outputs.last_join_bundle);
+    if (is_due(max_viewer_delay_)) break;
   }
-  return bundle;
+  return point;
+}
+
+bool OutputStreams::update_join_point(Subscription& subscription) const {
+  if (!subscription.awaits_history || subscription.is_accepted) return true;
+  const JoinPoint point = find_delayed_join_point();
+  subscription.next_video = point.bundle;
+  std::ranges::fill(subscription.next_audio, point.bundle);
+  subscription.awaits_history = point.awaits_history;
+  return !point.awaits_history;
 }
 
 LogIndex OutputStreams::find_publishable_index(LogIndex commit_index) const {
@@ -102,7 +116,8 @@ bool OutputStreams::has_urgent_release(uint64_t position) const {
 }
 
 void OutputStreams::open(Link& link, const Subscribe& request) {
-  const BundleIndex first_bundle = request.first_bundle ? *request.first_bundle : find_delayed_join_bundle();
+  const auto [first_bundle, awaits_history] =
+      request.first_bundle ? JoinPoint{*request.first_bundle} : find_delayed_join_point();
   subscriptions_.push_back(
       {.link = &link,
        .stream = request.stream,
@@ -110,7 +125,8 @@ void OutputStreams::open(Link& link, const Subscribe& request) {
        .next_video = first_bundle,
        .next_audio = std::vector(log_.get_config().outputs.size(), first_bundle),
        .open_time = runtime_.now(),
-       .is_start_optional = !request.first_bundle});
+       .is_start_optional = !request.first_bundle,
+       .awaits_history = awaits_history});
   Subscription& subscription = subscriptions_.back();
   if (request.next_bundles.size() == subscription.next_audio.size() &&
       std::ranges::min(request.next_bundles) == request.first_bundle) {
@@ -153,7 +169,8 @@ void OutputStreams::publish(LogIndex commit_index) {
     }
   }
   for (Subscription& subscription : subscriptions_) {
-    if (subscription.is_live || !catch_up(subscription, commit_index)) continue;
+    if (subscription.is_live || !update_join_point(subscription) || !catch_up(subscription, commit_index))
+      continue;
     subscription.replay = nullptr;
     subscription.is_live = true;
     announce_catch_up(subscription);

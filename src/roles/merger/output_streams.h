@@ -78,6 +78,8 @@ class OutputStreams {
     Instant open_time;
     /// The subscriber asked for the latest join point, not for a specific bundle, so it may start later.
     bool is_start_optional = false;
+    /// See JoinPoint.
+    bool awaits_history = false;
     uint32_t viewer_count = 0;
     bool is_accepted = false;
     bool is_live = false;
@@ -87,8 +89,16 @@ class OutputStreams {
     std::unique_ptr<LogReplay> replay;
   };
 
-  /// Returns a join point that the most delayed output has passed.
-  BundleIndex find_delayed_join_bundle() const;
+  struct JoinPoint {
+    BundleIndex bundle = 0;
+    /// `bundle` is not due yet, and the log is still fetching the earlier ones.
+    bool awaits_history = false;
+  };
+
+  /// Returns a join point that the most delayed output has passed, or the oldest one in the log.
+  JoinPoint find_delayed_join_point() const;
+  /// Returns false while `subscription` waits for a join point that is due.
+  bool update_join_point(Subscription& subscription) const;
   /// Returns the last entry whose releases are sent now. An edge cannot shorten a hold time, so a bundle
   /// whose hold time is provisional waits here until it is almost due.
   LogIndex find_publishable_index(LogIndex commit_index) const;
