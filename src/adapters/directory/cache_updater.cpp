@@ -1,6 +1,7 @@
 #include "adapters/directory/cache_updater.h"
 
 #include "adapters/directory/orphans.h"
+#include "adapters/directory/view_history.h"
 
 namespace tracksplit {
 namespace {
@@ -22,6 +23,11 @@ CacheUpdater::CacheUpdater(Runtime& runtime, const DirectoryView& view, const Di
 }
 
 bool CacheUpdater::has_diverged(const DirectoryUpdate& snapshot) const {
+  const ViewHistory history(snapshot);
+  if (history.has_diverged_from(ViewHistory(loaded_view_)) ||
+      (!cache_.stored_view.empty() && history.has_diverged_from(ViewHistory(view_))))
+    return true;
+  // Earlier releases start no branches.
   if (snapshot.version.number >= loaded_view_.version.number) return false;
   if (snapshot.next_channel_id > loaded_view_.next_channel_id) return true;
   std::map<ChannelId, std::string_view> names;

@@ -16,8 +16,8 @@ class CacheUpdater {
   const std::vector<DirectoryCache::Merger>& get_mergers() const { return cache_.mergers; }
   /// The snapshot that an earlier process has stored; of version zero if there is none.
   const DirectoryUpdate& get_loaded_view() const { return loaded_view_; }
-  /// True if `snapshot` has a lower version than the loaded view, but cannot have preceded it. It then comes
-  /// from coordinators that run on a backup, and would pass the later channels off as removed.
+  /// True if `snapshot` has neither preceded nor followed this merger's view. It then comes from coordinators
+  /// that run on an outdated store, and would pass the later channels off as removed.
   bool has_diverged(const DirectoryUpdate& snapshot) const;
   /// Call it once a coordinator has accepted this node.
   void discard_loaded_view() { loaded_view_ = {}; }

@@ -8,6 +8,7 @@
 #include "adapters/directory/control_link.h"
 #include "adapters/directory/directory_view.h"
 #include "adapters/directory/recent_activity.h"
+#include "adapters/directory/view_history.h"
 
 namespace tracksplit {
 namespace {
@@ -190,10 +191,16 @@ class DirectoryClient::Impl {
             ? std::ranges::count_if(view_.get_nodes(),
                                     [&](const auto& item) { return is_merger(item.second); })
             : std::ranges::count_if(cache_.get_loaded_view().nodes, is_merger);
+    const ViewHistory history =
+        is_loaded_view_newer() ? ViewHistory(cache_.get_loaded_view()) : ViewHistory(view_);
     send(RegisterNode{self_, get_known_version(), view_.is_initialized(), has_configs_, start_time_,
                       cache_.get_loaded_view().version.number,
                       handlers_.get_highest_channel_id ? handlers_.get_highest_channel_id() : ChannelId::none,
-                      static_cast<uint32_t>(merger_count)});
+                      static_cast<uint32_t>(merger_count), history.get_branch_id()});
+  }
+
+  bool is_loaded_view_newer() const {
+    return cache_.get_loaded_view().version.number > view_.get_version().number;
   }
 
   /// Asks the next merger, and abandons the previous request.
@@ -326,10 +333,9 @@ class DirectoryClient::Impl {
 
   void handle_message(const FetchView& request) {
     Link& link = *links_.find(coordinator_link_);
-    const DirectoryUpdate& loaded_view = cache_.get_loaded_view();
     dial_timer_->start_at(runtime_.now() + view_transfer_timeout);
-    loaded_view.version.number > view_.get_version().number ? send_snapshot(link, loaded_view, request)
-                                                            : send_view(link, request);
+    is_loaded_view_newer() ? send_snapshot(link, cache_.get_loaded_view(), request)
+                           : send_view(link, request);
   }
 
   void handle_message(DirectoryUpdate update) {

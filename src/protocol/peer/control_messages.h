@@ -35,6 +35,8 @@ struct RegisterNode {
   ChannelId highest_channel_id = ChannelId::none;
   /// The mergers in the node's view that are not lost; zero if unknown.
   uint32_t merger_count = 0;
+  /// Mergers: the branch of the newer of the view and the stored view; zero if unknown. See ViewHistory.
+  uint64_t branch_id = 0;
 };
 
 /// The coordinator does not serve this node. The node continues at `leader_address`, or at the next

@@ -210,6 +210,8 @@ enum class BlockKind : uint8_t {
   unverified_edit,
   /// The id of an election after which such edits were made. A view that has it includes them.
   edit_epoch,
+  /// The last version of a branch that the directory includes; see ViewHistory.
+  branch_end,
 };
 
 /// A channel that an operator has stopped, or the id of a token or key that an operator has revoked.

@@ -11,6 +11,7 @@
 #include "roles/coordinator/channels/quorum_loss.h"
 #include "roles/coordinator/channels/timeline_handover.h"
 #include "roles/coordinator/metadata/unverified_edits.h"
+#include "roles/coordinator/metadata/view_merge.h"
 #include "roles/coordinator/nodes/node_health.h"
 #include "roles/coordinator/placement/connectivity.h"
 #include "roles/coordinator/placement/evacuation.h"
@@ -24,6 +25,14 @@ static_assert(max_batch_entry_count + ClusterMonitor::max_write_count + 1 < max_
 constexpr Duration max_commit_gap = control_timing.heartbeat_interval * 7 / 2;
 /// A node that falls this far behind the directory reconnects, and gets a snapshot.
 constexpr size_t max_queued_size = 256 * 1024 * 1024;
+/// No channel name or credential id is longer.
+constexpr size_t max_block_name_size = 255;
+
+/// Branches wait for the upgrade of a merger, because a coordinator of an earlier release lists their blocks
+/// as revoked ids.
+bool supports_branches(const NodeEntry& node) {
+  return node.role == Role::merger && node.protocol_version >= 4;
+}
 
 AdminReply make_creation_reply(ClusterState& state, const AdminRequest& request,
                                const ChannelLifecycle::OpenResult& result) {
@@ -64,7 +73,8 @@ AdminReply set_priority(ClusterState& state, const std::string& name, int16_t pr
 ActiveCoordinator::ActiveCoordinator(Runtime& runtime, LinkPool& links, const ClusterPolicy& policy,
                                      CoordinatorCounters& counters, const DirectoryUpdate& stored_snapshot,
                                      const MonitorOptions& monitor_options,
-                                     const std::vector<StoreWrite>& stored_entries, ViewSigner signer)
+                                     const std::vector<StoreWrite>& stored_entries, ViewSigner signer,
+                                     bool is_first_leader)
     : runtime_(runtime),
       links_(links),
       counters_(counters),
@@ -78,7 +88,9 @@ ActiveCoordinator::ActiveCoordinator(Runtime& runtime, LinkPool& links, const Cl
       base_version_(stored_snapshot.version),
       stored_verification_(decode_verification_record(stored_entries)),
       last_commit_time_(runtime.now()),
-      last_commit_observed_time_(runtime.get_observed_time()) {
+      last_commit_observed_time_(runtime.get_observed_time()),
+      is_first_leader_(is_first_leader),
+      may_need_branch_(std::ranges::any_of(stored_snapshot.nodes, supports_branches)) {
   if (!is_serving_) base_version_.cluster_id = generate_nonzero_random(runtime);
 }
 
@@ -135,8 +147,11 @@ void ActiveCoordinator::record_merger_contact(const RegisterNode& registration) 
     empty_mergers_.insert(registration.node.id);
   // If every merger has restarted, nothing shows whether the store is a backup that lacks the latest
   // channels.
-  if (contacted_mergers_.size() == 1 && !has_running_merger_ && registry_.count_mergers() != 0)
+  if (contacted_mergers_.size() == 1 && !has_running_merger_ && registry_.count_mergers() != 0) {
     state_.skip_channel_ids(monitor_.get_unix_time());
+    // The store may be from before an upgrade.
+    may_need_branch_ |= !has_started_branch_ && supports_branches(registration.node);
+  }
 }
 
 bool ActiveCoordinator::is_store_verified() const {
@@ -163,6 +178,19 @@ bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registrati
   const bool is_verified = !recovery_ && is_store_verified();
   const bool has_newer_stored_view =
       is_same_cluster && registration.stored_view_number > committed.number && !is_verified;
+  // A view with a higher version replaces a store that is not verified. Any other diverged view is merged.
+  if (is_same_cluster && is_serving_ && !recovery_ && has_diverged_view(registration)) {
+    if (merged_history_) {
+      reject_link(link, "");
+      return false;
+    }
+    if (is_verified || std::max(seen.number, registration.stored_view_number) <= committed.number) {
+      view_requests_[link.get_id()] = registration.node;
+      merge_requests_[link.get_id()] = {};
+      link.send(FetchView{.min_version = {seen.cluster_id}, .accepts_config_notices = true});
+      return false;
+    }
+  }
   if (seen.cluster_id == 0 || (is_same_cluster && seen.number <= committed.number && !has_newer_stored_view))
     return true;
   if (get_committed_view().get_blocks().contains(make_superseded_cluster_block(seen.cluster_id))) {
@@ -178,10 +206,8 @@ bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registrati
       (is_same_cluster ? !is_verified : check_foreign_node(registration))) {
     // A coordinator that has lost the leadership also gets here. It cannot commit, so state_.now() does not
     // advance and the recovery never completes.
-    const ViewSigner& signer = publisher_.get_signer();
-    recovery_.emplace(
-        seen.cluster_id, state_.now(), signer,
-        is_same_cluster && !required_key_id_.empty() && required_key_id_ == signer.get_key_id());
+    recovery_.emplace(seen.cluster_id, state_.now(), publisher_.get_signer(),
+                      is_same_cluster && requires_signature());
   }
   if (recovery_ && recovery_->get_cluster_id() == seen.cluster_id) {
     if (!can_contribute || recovery_->has_view_from(registration.node.id)) {
@@ -209,6 +235,55 @@ bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registrati
   return false;
 }
 
+bool ActiveCoordinator::requires_signature() const {
+  return !required_key_id_.empty() && required_key_id_ == publisher_.get_signer().get_key_id();
+}
+
+bool ActiveCoordinator::has_diverged_view(const RegisterNode& registration) const {
+  const uint64_t number =
+      std::max(registration.has_view ? registration.version.number : 0, registration.stored_view_number);
+  return registration.node.role == Role::merger &&
+         !ViewHistory(get_committed_view()).includes_version(registration.branch_id, number);
+}
+
+void ActiveCoordinator::merge_view(Link& link, DirectoryUpdate snapshot) {
+  const ViewHistory own_history(get_committed_view());
+  const ViewHistory history(snapshot);
+  if (!is_serving_ || merged_history_ || !snapshot.is_snapshot ||
+      snapshot.version.cluster_id != base_version_.cluster_id ||
+      snapshot.version.number > max_reported_version || own_history.includes_view(history))
+    return reject_link(link, "");
+  const bool is_signed = !requires_signature() || publisher_.get_signer().has_valid_signature(snapshot);
+  if (!is_signed || has_reused_id(state_.get_view(), snapshot)) {
+    return reject_link(
+        link,
+        fmt::format("the node has directory version={} with changes that the metadata store lacks, but {}; "
+                    "to discard its logs, restart the node with an empty data directory",
+                    snapshot.version.number,
+                    is_signed ? "the store has reused its incarnation ids" : "admin.key has not signed it"));
+  }
+  for (ChannelEntry& channel : snapshot.channels) merge_requests_.at(link.get_id()).update_entry(channel);
+  merge_diverged_view(state_, own_history, snapshot);
+  stop_blocked_channels(state_);
+  missing_configs_ = MissingConfigs(state_);
+  registry_.start_grace_period();
+  base_version_.number = std::max(base_version_.number, snapshot.version.number);
+  merged_history_ = history;
+  are_merged_entries_taken_ = false;
+  state_.record_event(fmt::format("the metadata store lacked changes that merger {:?} has; merged version={}",
+                                  view_requests_.at(link.get_id()).name, snapshot.version.number));
+  reject_link(link, "");
+}
+
+void ActiveCoordinator::start_branch(std::optional<ViewHistory> other) {
+  std::vector<ViewHistory> parents{ViewHistory(get_committed_view())};
+  if (other) parents.push_back(std::move(*other));
+  for (const AccessBlock& block : ViewHistory::make_branch_blocks(parents, runtime_.generate_random()))
+    state_.set_blocked(block, true);
+  may_need_branch_ = false;
+  has_started_branch_ = true;
+}
+
 bool ActiveCoordinator::check_foreign_node(const RegisterNode& registration) {
   // A store without a channel may be a replacement that new nodes have reached before the old ones.
   if (state_.has_had_channels()) return false;
@@ -228,8 +303,15 @@ bool ActiveCoordinator::may_have_missing_config(const RegisterNode& registration
 
 void ActiveCoordinator::handle_view_frame(Link& link, const Frame& frame) {
   const NodeEntry& node = view_requests_.at(link.get_id());
+  const auto merge_request = merge_requests_.find(link.get_id());
+  const bool is_merge = merge_request != merge_requests_.end();
+  // A recovery that has started meanwhile must not take a view of a branch that this store has overtaken.
+  if (is_merge && recovery_) return reject_link(link, "");
+  if (is_merge && frame.type == DirectoryUpdate::type)
+    return merge_view(link, decode<DirectoryUpdate>(frame.body));
   if (frame.type == ChannelConfigNotice::type) {
     auto notice = decode<ChannelConfigNotice>(frame.body);
+    if (is_merge) return merge_request->second.add_copy(notice.channel, std::move(notice.config));
     return recovery_ ? recovery_->add_config(std::move(notice))
                      : missing_configs_.add_copy(state_, node.id, std::move(notice));
   }
@@ -262,6 +344,7 @@ void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
 
 void ActiveCoordinator::handle_link_down(LinkId link, LinkLoss loss) {
   view_requests_.erase(link);
+  merge_requests_.erase(link);
   admin_links_.erase(link);
   const auto subscriber = publisher_.get_subscribers().find(link);
   if (subscriber == publisher_.get_subscribers().end()) return;
@@ -377,11 +460,19 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
   const auto send_reply = [this, link](AdminReply reply) {
     admin_replies_.emplace_back(link, std::move(reply));
   };
+  const auto record_edit = [&](const AccessBlock& block) {
+    if (is_store_verified()) return;
+    if (edit_epoch_ == 0) edit_epoch_ = generate_nonzero_random(runtime_);
+    record_unverified_edit(state_, edit_epoch_, block);
+  };
   const auto confirm_edit = [&](const AccessBlock& block, AdminReply reply) {
-    if (reply.outcome == AdminOutcome::ok && !is_store_verified()) {
-      if (edit_epoch_ == 0) edit_epoch_ = generate_nonzero_random(runtime_);
-      record_unverified_edit(state_, edit_epoch_, block);
-    }
+    if (reply.outcome == AdminOutcome::ok) record_edit(block);
+    send_reply(std::move(reply));
+  };
+  // The nodes may have a block that an outdated store lacks. "Is not blocked" must hold after the restore.
+  const auto confirm_allow = [&](const AccessBlock& block) {
+    AdminReply reply = remove_block(state_, block);
+    if (reply.outcome == AdminOutcome::ok || block.name.size() <= max_block_name_size) record_edit(block);
     send_reply(std::move(reply));
   };
   if (!is_serving_ || recovery_)
@@ -397,13 +488,11 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
       return confirm_edit(make_entry_edit(request.name),
                           set_priority(state_, request.name, request.priority));
     case AdminAction::allow_channel:
-      return confirm_edit({BlockKind::channel, request.name},
-                          remove_block(state_, {BlockKind::channel, request.name}));
+      return confirm_allow({BlockKind::channel, request.name});
     case AdminAction::revoke_credential:
       return confirm_edit({BlockKind::credential, request.name}, revoke_credential(state_, request.name));
     case AdminAction::allow_credential:
-      return confirm_edit({BlockKind::credential, request.name},
-                          remove_block(state_, {BlockKind::credential, request.name}));
+      return confirm_allow({BlockKind::credential, request.name});
     case AdminAction::set_parameters:
       return parameter_changes_.start_change(request, send_reply);
     case AdminAction::check_credential:
@@ -465,6 +554,10 @@ void ActiveCoordinator::answer_drain_requests(NodeId node, const AdminReply& rep
 
 std::vector<StoreWrite> ActiveCoordinator::take_writes() {
   TRACKSPLIT_CHECK(!update_in_flight_ && committing_admin_replies_.empty());
+  if (merged_history_ && !recovery_ && (are_merged_entries_taken_ || !has_changes()))
+    start_branch(std::exchange(merged_history_, std::nullopt));
+  if (has_changes() && std::exchange(may_need_branch_, false) && (is_first_leader_ || !has_running_merger_))
+    start_branch(std::nullopt);
   if (!has_changes()) {
     // During a recovery, the changes that these replies confirm are not committed.
     if (!recovery_) committing_admin_replies_ = std::exchange(admin_replies_, {});
@@ -472,7 +565,7 @@ std::vector<StoreWrite> ActiveCoordinator::take_writes() {
   }
   DirectoryUpdate& update =
       update_in_flight_.emplace(state_.take_changes(max_batch_entry_count, max_batch_size));
-  is_complete_update_in_flight_ = !state_.has_changes();
+  is_complete_update_in_flight_ = are_merged_entries_taken_ = !state_.has_changes();
   if (is_complete_update_in_flight_) committing_admin_replies_ = std::exchange(admin_replies_, {});
   // A restored directory is committed in batches, and only the last one gets a version above the nodes'
   // views. After a crash in between, the store is still older than those views, so the recovery runs again.
@@ -559,8 +652,14 @@ void ActiveCoordinator::complete_recovery() {
   admin_replies_.clear();
   const bool is_same_cluster = snapshot->version.cluster_id == base_version_.cluster_id;
   const std::vector<ChannelEntry> edited_entries = list_edited_entries(state_, snapshot->blocks);
+  const DirectoryUpdate previous = state_.get_view().make_snapshot();
+  const ViewHistory history(*snapshot);
   state_.restore_snapshot(*snapshot, !is_same_cluster || !has_trusted_view);
-  if (!is_same_cluster) {
+  merged_history_.reset();
+  start_branch(history);
+  if (is_same_cluster) {
+    keep_unknown_channels(state_, history, previous, ViewHistory(get_committed_view()));
+  } else {
     state_.set_blocked(make_superseded_cluster_block(base_version_.cluster_id), true);
     required_key_id_.clear();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "adapters/directory/view_history.h"
 #include "adapters/etcd/metadata_store.h"
 #include "roles/coordinator/channels/channel_lifecycle.h"
 #include "roles/coordinator/channels/disk_space_shedder.h"
@@ -18,10 +19,11 @@ namespace tracksplit {
 /// the store in batches, and publishes each batch once it is committed.
 class ActiveCoordinator {
  public:
+  /// `is_first_leader` says that this process has seen no earlier leader, so the store may be a backup.
   ActiveCoordinator(Runtime& runtime, LinkPool& links, const ClusterPolicy& policy,
                     CoordinatorCounters& counters, const DirectoryUpdate& stored_snapshot,
                     const MonitorOptions& monitor_options, const std::vector<StoreWrite>& stored_entries,
-                    ViewSigner signer);
+                    ViewSigner signer, bool is_first_leader);
   /// Closes the links of all nodes, which then look for the next leader.
   ~ActiveCoordinator();
   ActiveCoordinator(const ActiveCoordinator&) = delete;
@@ -53,6 +55,12 @@ class ActiveCoordinator {
   std::vector<StoreWrite> complete_writes(std::vector<StoreWrite> writes);
   /// Returns false if the node has seen a directory that this coordinator's store does not hold.
   bool check_version(Link& link, const RegisterNode& registration);
+  /// The merger's view has changes that this directory lacks.
+  bool has_diverged_view(const RegisterNode& registration) const;
+  void merge_view(Link& link, DirectoryUpdate snapshot);
+  /// Starts a branch, with the next update, that includes the committed view and `other`.
+  void start_branch(std::optional<ViewHistory> other);
+  bool requires_signature() const;
   /// Returns whether this store must yield to the cluster of a node that has a view of another one.
   bool check_foreign_node(const RegisterNode& registration);
   bool may_have_missing_config(const RegisterNode& registration) const;
@@ -131,6 +139,15 @@ class ActiveCoordinator {
   std::optional<DirectoryRecovery> recovery_;
   /// The links on which a node has been asked for its view.
   std::map<LinkId, NodeEntry> view_requests_;
+  /// Those of them that lead to a diverged view, with the configurations that have arrived.
+  std::map<LinkId, ConfigCopies> merge_requests_;
+  /// Of a view that has been merged. Its mergers are admitted only when all its entries are committed.
+  std::optional<ViewHistory> merged_history_;
+  bool are_merged_entries_taken_ = false;
+  bool is_first_leader_;
+  /// The next update starts a branch, unless it follows a failover that a running merger has outlasted.
+  bool may_need_branch_;
+  bool has_started_branch_ = false;
 };
 
 }  // namespace tracksplit

@@ -156,6 +156,8 @@ class ClusterState {
   void set_placement(ChannelId id, std::vector<NodeId> replicas, std::vector<NodeId> retiring);
   void remove_channel(ChannelId id);
   void set_blocked(const AccessBlock& block, bool is_blocked);
+  /// `block` was added or removed since the election.
+  bool is_block_edited(const AccessBlock& block) const { return edited_blocks_.contains(block); }
 
   /// Makes every later channel id exceed `id`.
   void reserve_channel_id(ChannelId id);

@@ -76,7 +76,8 @@ class Coordinator::Impl {
   void activate_coordinator(const std::vector<StoreWrite>& entries) {
     ++counters_.election_count;
     active_.emplace(runtime_, links_, options_.policy, counters_, decode_store_entries(entries),
-                    options_.monitor, entries, ViewSigner(options_.load_view_key()));
+                    options_.monitor, entries, ViewSigner(options_.load_view_key()),
+                    counters_.election_count == 1 && !election_.has_observed_leader());
     active_->get_state().record_event(
         ClusterEvent{.type = event_types::coordinator_elected,
                      .node = options_.node.name,

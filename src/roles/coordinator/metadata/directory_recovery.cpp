@@ -71,6 +71,9 @@ void DirectoryRecovery::add_view(const NodeEntry& node, DirectoryUpdate snapshot
     if (has_disputed_block_ && !has_trusted_view()) deadline_ = now + collection_time;
     trusted_version_ = snapshot.version.number;
     trusted_blocks_ = snapshot.blocks;
+    // The restored directory has only the history of the newest view.
+    std::erase_if(trusted_blocks_,
+                  [](const AccessBlock& block) { return block.kind == BlockKind::branch_end; });
   }
   configs_.take_copies(snapshot);
   if (!newest_ || snapshot.version.number > newest_->version.number) newest_ = std::move(snapshot);

@@ -35,6 +35,8 @@ class LeaderElection {
   /// The address of another coordinator that has renewed the record recently, or empty.
   std::string get_live_leader_address() const;
   bool is_store_reachable() const;
+  /// Another coordinator has written the record while this process has run.
+  bool has_observed_leader() const { return has_observed_leader_; }
 
  private:
   /// While loading, this coordinator holds and renews the record, but has not read the entries yet.
@@ -70,6 +72,7 @@ class LeaderElection {
   bool is_request_in_flight_ = false;
   bool is_commit_requested_ = false;
   bool is_resigning_ = false;
+  bool has_observed_leader_ = false;
   std::function<void()> on_resigned_;
   StoreTransaction transaction_;
   LeaderRecord record_;
