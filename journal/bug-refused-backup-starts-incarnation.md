@@ -7,3 +7,5 @@
 **Fix.** An ingest without a view answers such a request with `unavailable`. That left an ingest with a stale view, so `OpenChannel` also names the awaited incarnation, and the coordinator refuses the request before the admission.
 
 **Test.** The tester's script failed 3 of 3 runs before the first part of the fix, and passed after it. `AccessControlTest.BackupOfAnEndedBroadcastStartsNoIncarnation` replaces it, and was seen to fail without the coordinator's check.
+`WaitingBackupTest.IngestWithoutAViewRequestsNoIncarnationForABackup` repeats the script in the simulator, and starts the empty incarnation without both checks.
+That fixture had connected the backup to a random ingest, so its cases with a stale view could cut off the other one. They pass with the right ingest too.

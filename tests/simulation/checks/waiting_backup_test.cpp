@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "app/admin/cluster_client.h"
 #include "simulation/checks/scripted_run.h"
 
@@ -10,14 +12,16 @@ class WaitingBackupTest : public ScriptedRunTest, public testing::WithParamInter
  protected:
   void start_backup() {
     start_run();
-    backup.emplace(run->get_simulation().add_host("backup"),
-                   PublisherOptions{.addresses = {get_cluster().list_client_addresses(Role::ingest).back()},
-                                    .channel = plan.workloads.front().request,
-                                    .is_backup = true},
-                   Publisher::Handlers{
-                       .on_accepted = [&](ChannelId, const std::string&) { ++accepted_count; },
-                       .on_finished = [&](std::optional<Error> error) { final_error = std::move(error); },
-                       .on_waiting = [&] { is_waiting = true; }});
+    backup.emplace(
+        run->get_simulation().add_host("backup"),
+        PublisherOptions{.addresses = {get_cluster().list_nodes(Role::ingest).back()->get_client_address()},
+                         .channel = plan.workloads.front().request,
+                         .is_backup = true},
+        Publisher::Handlers{
+            .on_accepted = [&](ChannelId, const std::string&) { ++accepted_count; },
+            .on_finished = [&](std::optional<Error> error) { final_error = std::move(error); },
+            .on_interrupted = [&](const Error& cause) { interruption_messages.insert(cause.message); },
+            .on_waiting = [&] { is_waiting = true; }});
     ASSERT_TRUE(run->get_simulation().run_until([&] { return is_waiting; }, 2s));
     if (!GetParam()) return;
     for (SimulatedNode* coordinator : get_cluster().list_nodes(Role::coordinator))
@@ -49,6 +53,7 @@ class WaitingBackupTest : public ScriptedRunTest, public testing::WithParamInter
   std::optional<Publisher> backup;
   bool is_waiting = false;
   size_t accepted_count = 0;
+  std::set<std::string> interruption_messages;
   std::optional<Error> final_error;
 };
 INSTANTIATE_TEST_SUITE_P(HasStaleView, WaitingBackupTest, testing::Bool());
@@ -64,6 +69,24 @@ TEST_P(WaitingBackupTest, OperatorsEndDuringAReconnectGivesAFinalError) {
   backup->reconnect_after(800ms);
   end_channel();
   expect_final_error();
+}
+
+TEST_P(WaitingBackupTest, IngestWithoutAViewRequestsNoIncarnationForABackup) {
+  ASSERT_NO_FATAL_FAILURE(start_backup());
+  SimulatedNode& ingest = *get_cluster().list_nodes(Role::ingest).back();
+  SimulatedCluster::kill_node(ingest);
+  end_channel();
+  run_for(2s);
+  for (SimulatedNode& node : get_cluster().get_nodes()) {
+    if (&node != &ingest) get_network().partition(node.host, ingest.host);
+  }
+  get_cluster().start_node(ingest);
+  run_for(1s);
+  EXPECT_THAT(interruption_messages, testing::Contains(testing::HasSubstr("has no directory yet")));
+  expect_final_error();
+  ASSERT_NE(find_latest_entry(), nullptr);
+  EXPECT_EQ(find_latest_entry()->id, ChannelId{1});
+  EXPECT_EQ(find_latest_entry()->state, ChannelState::ended);
 }
 
 TEST_P(WaitingBackupTest, StopThatIsLiftedDuringAReconnectGivesAFinalError) {
@@ -116,8 +139,8 @@ TEST_P(WaitingBackupTest, OperatorsEndRefusesAClientThatOmitsTheAwaitedIncarnati
   bool is_accepted = false;
   std::optional<ErrorCode> error_code;
   const auto send_request = [&](uint32_t attempt) {
-    auto connection =
-        get_workload().get_viewer_host().connect(get_cluster().list_client_addresses(Role::ingest).back());
+    auto connection = get_workload().get_viewer_host().connect(
+        get_cluster().list_nodes(Role::ingest).back()->get_client_address());
     connection->set_handlers({.on_frame =
                                   [&](const Frame& frame) {
                                     has_waited |= frame.type == PublishWaiting::type;
