@@ -65,8 +65,9 @@ void append_connection(const CarriedSession& session, const CarriedUnits& messag
     const uint64_t next_sequence = input.sources[unit.source].next_sequence;
     if (unit.sequence < next_sequence) continue;
     unit.timestamp += input.timestamp_offset;
+    // Only the leader knew how long the publisher had paused, and so which step to accept.
     if (unit.sequence != next_sequence || unit.sequence >= session.end_sequence[unit.source] ||
-        find_reject_reason(input, unit, max_timestamp_step) ||
+        find_reject_reason(input, unit, /*tolerated_step=*/Duration::max()) ||
         (unit.source == Source::audio && exceeds_bundle_audio(units, unit)))
       return;
     auto& window = units[unit.source];

@@ -66,13 +66,23 @@ bool LiveSalvageReader::read_units() {
       if (position == units_.video.get_end()) units_.video.push_back(frame);
     }
     frames_ = {};
-    if (carried_units_ != nullptr && next_index_ > log_.get_last_index() &&
-        append_carried_units(*carried_units_, input_, next_index_, units_))
-      gap_until_ = {SourceTime::max(), SourceTime::max()};
+    if (carried_units_ != nullptr && next_index_ > log_.get_last_index()) add_carried_units();
     remaining_ = find_remaining_units(progress_, std::exchange(units_, {}), gap_until_, origin_);
     log_state_ = get_log_state();
   }
   return remaining_.has_value();
+}
+
+void LiveSalvageReader::add_carried_units() {
+  const auto count_units = [this] { return units_.video.size() + units_.audio.size(); };
+  const size_t logged_count = count_units();
+  const bool is_ended = append_carried_units(*carried_units_, input_, next_index_, units_);
+  for (const Source source : all_sources) {
+    // The ingest carries no GapRecord. Without one, the bundles of a silent source cannot be counted.
+    const SourceState& state = input_.sources[source];
+    const bool is_silent = state.gap_until > state.last_timestamp.value_or(SourceTime::min());
+    if (is_ended || (is_silent && count_units() > logged_count)) gap_until_[source] = SourceTime::max();
+  }
 }
 
 void LiveSalvageReader::add_entries(const EncodedEntries& entries) {

@@ -52,6 +52,7 @@ class LiveSalvageReader {
   LogState get_log_state() const {
     return {log_.get_last_entry(), log_.get_commit_index(), log_.get_base_index()};
   }
+  void add_carried_units();
   void add_entries(const EncodedEntries& entries);
   /// Returns the units from `first_index` to `end_index`, after the references of their first frame.
   std::vector<Unit> list_extension_units(size_t first_index, size_t end_index) const;

@@ -89,6 +89,13 @@ TEST_F(CarriedUnitsTest, NothingFollowsAUnitThatTheLeaderWouldReject) {
             std::pair(1UL, 0UL));
 }
 
+TEST_F(CarriedUnitsTest, UnitsAfterALongPauseAreCarried) {
+  EXPECT_EQ(append_units({.session_id = 7, .units = {make_packet(1), make_packet(2)}}), std::pair(0UL, 2UL));
+  Unit packet = make_packet(2);
+  packet.timestamp += 11s;
+  EXPECT_EQ(append_units({.session_id = 7, .units = {make_packet(1), packet}}), std::pair(0UL, 2UL));
+}
+
 TEST_F(CarriedUnitsTest, UnitsOfAClosedConnectionAreCarriedOnceAfterTheyAreAcknowledged) {
   EXPECT_EQ(append_connections({closed_connection}), std::pair(0UL, 0UL));
   const CarriedUnits next_connection{.session_id = 7,
