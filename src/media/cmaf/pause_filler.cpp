@@ -11,7 +11,7 @@ void PauseFiller::add_held_picture(const BundleVideo& picture) {
   if (!history.can_replay()) return;
   history_ = std::move(history);
   picture_ = Picture::decodable;
-  is_keyframe_due_ = true;
+  next_keyframe_time_ = Duration::min();
 }
 
 PauseFiller::Filler PauseFiller::add_bundle(const Bundle& bundle, bool is_join_point) {
@@ -32,7 +32,8 @@ PauseFiller::Filler PauseFiller::add_bundle(const Bundle& bundle, bool is_join_p
     if (picture_ == Picture::black) {
       sample.data = get_black_frame(bundle.index);
       filler.header = get_black_video_header();
-    } else if (std::exchange(is_keyframe_due_, false)) {
+    } else if (start >= next_keyframe_time_) {
+      next_keyframe_time_ = start + held_keyframe_interval;
       sample.data = history_.get_frames().front().payload;
       filler.header = make_video_header(sample.data);
     } else {
@@ -43,7 +44,8 @@ PauseFiller::Filler PauseFiller::add_bundle(const Bundle& bundle, bool is_join_p
   }
   if (frames.empty()) return filler;
 
-  is_filling_ = is_keyframe_due_ = false;
+  is_filling_ = false;
+  next_keyframe_time_ = Duration::max();
   sample_end_ = span->end;
   tolerance_ = std::min((span->end - span->start) / 2, max_tolerance);
   if (frames.back().unit.has_flag(unit_flags::withheld)) {

@@ -177,6 +177,12 @@ TEST_F(StillPictureTest, LateViewerGetsAHeldKeyframe) {
   }
 }
 
+TEST_F(StillPictureTest, ViewerThatJoinsAfterAHeldKeyframeGetsItWithinASecond) {
+  stop_video(1);
+  std::swap(bundles.at(held_index).video, bundles.at(5).video);
+  expect_last_picture(read_edge(2, join_index));
+}
+
 TEST_F(StillPictureTest, LateViewerGetsAHeldGroupOfPictures) {
   stop_video(5);
   const Tracks tracks = read_edge(0, join_index);
