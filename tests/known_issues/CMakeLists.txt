@@ -5,7 +5,7 @@ foreach(path IN LISTS case_paths)
   set_tests_properties(known_issue.${name} PROPERTIES LABELS "fault_scenario;known_issue;extended" PROCESSORS 4
                                                       PROCESSOR_AFFINITY ON SKIP_RETURN_CODE 77 TIMEOUT 600)
 endforeach()
-# This bug is fixed, so showing it is a failure. The simulator does not reproduce it.
+# This bug is fixed, so showing it is a failure.
 set_tests_properties(known_issue.silent_source_loses_carried_units PROPERTIES SKIP_RETURN_CODE -1
                                                                               SKIP_REGULAR_EXPRESSION "needs root")
 
