@@ -645,6 +645,9 @@ void InputStream::follow_entry(const ChannelEntry& entry) {
   if (!std::exchange(has_entry_, true)) {
     for (const NodeId ingest : entry.backup_ingests)
       backup_request_times_[ingest] = runtime_.get_observed_time();
+    // A successor's entry does not list the backups that reach it.
+    if (!entry.backup_ingests.empty() || entry.follows_interruption)
+      last_backup_request_time_ = runtime_.get_observed_time();
   }
   timeline_ = {.is_continuation = entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id,
                .is_interrupted = entry.is_interrupted,

@@ -370,6 +370,17 @@ TEST(InputStreamRateTest, SourceWithALowRateIsNotSilentBetweenItsUnits) {
   EXPECT_TRUE(log.state.get_input().rejected.empty());
 }
 
+TEST_F(InputStreamTest, EndJustAfterALostQuorumWaitsForABackupsFirstRequest) {
+  input.follow_entry({.id = ChannelId{2}, .follows_interruption = true});
+  input.handle_message(link, OpenInput{.session = {.id = 1}, .is_backup = true});
+  input.handle_message(link, EndInput{});
+  input.admit_units();
+  EXPECT_FALSE(log.state.get_input().is_ended);
+  tick_for(1s);
+  input.admit_units();
+  EXPECT_TRUE(log.state.get_input().is_ended);
+}
+
 /// A publisher switches ingests after its stream has ended, but before the directory shows the end.
 class EndedInputTest : public InputStreamTest {
  protected:
