@@ -5,9 +5,9 @@ foreach(path IN LISTS case_paths)
   set_tests_properties(known_issue.${name} PROPERTIES LABELS "fault_scenario;known_issue;extended" PROCESSORS 4
                                                       PROCESSOR_AFFINITY ON SKIP_RETURN_CODE 77 TIMEOUT 600)
 endforeach()
-# This bug is fixed, so showing it is a failure.
-set_tests_properties(known_issue.silent_source_loses_carried_units PROPERTIES SKIP_RETURN_CODE -1
-                                                                              SKIP_REGULAR_EXPRESSION "needs root")
+# These bugs are fixed, so showing one is a failure.
+set_tests_properties(known_issue.silent_source_loses_carried_units known_issue.tls_half_close_truncates_response
+                     PROPERTIES SKIP_RETURN_CODE -1 SKIP_REGULAR_EXPRESSION "needs root")
 
 # Further arguments go to the simulator.
 function(add_known_seeds_test name profile expected_kinds)

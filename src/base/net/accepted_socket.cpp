@@ -4,11 +4,15 @@
 
 namespace tracksplit {
 
+void apply_close_notify(int socket, const TlsSession& tls) {
+  // A peer that performs a bidirectional TLS shutdown sends no FIN until this side closes.
+  if (tls.has_received_close_notify()) shutdown(socket, SHUT_RD);
+}
+
 size_t decrypt_socket_input(int socket, TlsSession& tls, std::span<const uint8_t> ciphertext,
                             std::span<uint8_t> plaintext) {
   const size_t size = tls.decrypt(ciphertext, plaintext);
-  // A peer that performs a bidirectional TLS shutdown sends no FIN until this side closes.
-  if (tls.has_received_close_notify()) shutdown(socket, SHUT_RD);
+  apply_close_notify(socket, tls);
   return size;
 }
 
@@ -23,7 +27,7 @@ bool receive_plaintext(int socket, TlsSession* tls, std::string& plaintext) {
   try {
     std::array<uint8_t, 2 * TlsSession::max_record_size> decrypted;
     plaintext.append(reinterpret_cast<const char*>(decrypted.data()),
-                     decrypt_socket_input(socket, *tls, std::span(received).first(size), decrypted));
+                     tls->decrypt(std::span(received).first(size), decrypted));
     return true;
   } catch (const TlsError&) {
     return false;

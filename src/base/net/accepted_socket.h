@@ -14,13 +14,15 @@ struct AcceptedSocket {
   Bytes input;
 };
 
-/// Like TlsSession::decrypt, for `ciphertext` that was read from `socket`. After a close_notify, the next
-/// read of `socket` reports the end of the stream, as after a FIN.
+/// If `tls` has received a close_notify, the next read of `socket` reports the end of the stream.
+void apply_close_notify(int socket, const TlsSession& tls);
+
+/// TlsSession::decrypt for `ciphertext` that was read from `socket`, followed by apply_close_notify.
 size_t decrypt_socket_input(int socket, TlsSession& tls, std::span<const uint8_t> ciphertext,
                             std::span<uint8_t> plaintext);
 
 /// Reads once from `socket`, through `tls` unless that is null, and appends to `plaintext`. Returns false if
-/// the connection has ended or failed.
+/// the connection has ended or failed. It ignores a close_notify, after which an HTTP client may still read.
 bool receive_plaintext(int socket, TlsSession* tls, std::string& plaintext);
 
 }  // namespace tracksplit

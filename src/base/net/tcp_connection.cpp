@@ -48,6 +48,7 @@ TcpConnection::TcpConnection(TcpContext& context, AcceptedSocket accepted,
       last_receive_time_(context.runtime.now()) {
   if (budget != nullptr)
     incomplete_message_.emplace(std::move(budget), [this] { drop_incomplete_message(); });
+  if (tls_ != nullptr) apply_close_notify(accepted.socket.get(), *tls_);
   attach_socket(std::move(accepted.socket));
   if (accepted.input.empty()) return;
   splitter_.add_input(std::move(accepted.input));
