@@ -7,6 +7,7 @@ foreach(path IN LISTS case_paths)
 endforeach()
 # These bugs are fixed, so showing one is a failure.
 set_tests_properties(known_issue.silent_source_loses_carried_units known_issue.tls_half_close_truncates_response
+                     known_issue.deposed_leader_loses_carried_units
                      PROPERTIES SKIP_RETURN_CODE -1 SKIP_REGULAR_EXPRESSION "needs root")
 
 # Further arguments go to the simulator.

@@ -52,6 +52,14 @@ ChannelId ViewHistory::get_first_unknown_id(const ViewHistory& other) const {
   return id;
 }
 
+uint64_t ViewHistory::get_fork_version(const ViewHistory& other) const {
+  uint64_t number = 0;
+  for (const auto& [branch_id, end] : ends_) {
+    if (other.ends_.contains(branch_id)) number = std::max(number, end.version_number);
+  }
+  return number;
+}
+
 std::vector<AccessBlock> ViewHistory::make_branch_blocks(const std::vector<ViewHistory>& parents,
                                                          uint64_t random) {
   uint64_t generation = 0;

@@ -26,6 +26,8 @@ class ViewHistory {
   }
   /// This view has never known the channels of `other` from the returned id on, and so has not removed them.
   ChannelId get_first_unknown_id(const ViewHistory& other) const;
+  /// Returns this view's last version on a branch that `other` has too.
+  uint64_t get_fork_version(const ViewHistory& other) const;
 
   /// Returns the blocks that start a branch, which includes all of `parents`.
   static std::vector<AccessBlock> make_branch_blocks(const std::vector<ViewHistory>& parents,

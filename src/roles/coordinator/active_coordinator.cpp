@@ -654,7 +654,11 @@ void ActiveCoordinator::complete_recovery() {
   const std::vector<ChannelEntry> edited_entries = list_edited_entries(state_, snapshot->blocks);
   const DirectoryUpdate previous = state_.get_view().make_snapshot();
   const ViewHistory history(*snapshot);
-  state_.restore_snapshot(*snapshot, !is_same_cluster || !has_trusted_view);
+  // The edits of a store that outdated mergers have verified have no records, so none of its blocks is
+  // lifted.
+  const bool has_unrecorded_edits = has_verified_commit(
+      ViewHistory(get_committed_view()).get_fork_version(history), get_committed_view().get_version().number);
+  state_.restore_snapshot(*snapshot, !is_same_cluster || !has_trusted_view || has_unrecorded_edits);
   merged_history_.reset();
   start_branch(history);
   if (is_same_cluster) {

@@ -90,6 +90,8 @@ void LiveSalvageReader::add_entries(const EncodedEntries& entries) {
   if (entries.count == 0) next_index_ = {};
   for (const LogEntry& entry : decode_entries(entries)) {
     const LogIndex index = next_index_++;
+    // A former leader may have ended a log that a later one has continued.
+    if (std::holds_alternative<EndRecord>(entry.record) && index > log_.get_commit_index()) continue;
     if (index > input_index_) {
       input_index_ = index;
       std::visit(
@@ -100,9 +102,7 @@ void LiveSalvageReader::add_entries(const EncodedEntries& entries) {
     }
     if (const auto* gap = std::get_if<GapRecord>(&entry.record))
       gap_until_[gap->source] = std::max(gap_until_[gap->source], gap->until);
-    // A former leader may have ended a log that a later one has continued.
-    if (std::holds_alternative<EndRecord>(entry.record) && index <= log_.get_commit_index())
-      gap_until_ = {SourceTime::max(), SourceTime::max()};
+    if (std::holds_alternative<EndRecord>(entry.record)) gap_until_ = {SourceTime::max(), SourceTime::max()};
     const auto* record = std::get_if<UnitRecord>(&entry.record);
     if (!frames_.add_record(log_.get_config(), index, entry.record) && record != nullptr &&
         record->position == units_.audio.get_end())

@@ -19,6 +19,10 @@ uint64_t compute_next_version(uint64_t number, bool is_verified) {
   return is_verified ? (number / verified_version_step + 1) * verified_version_step : number + 1;
 }
 
+bool has_verified_commit(uint64_t earlier_number, uint64_t number) {
+  return number / verified_version_step > earlier_number / verified_version_step;
+}
+
 AccessBlock make_superseded_cluster_block(uint64_t cluster_id) {
   return {BlockKind::superseded_cluster, std::to_string(cluster_id)};
 }

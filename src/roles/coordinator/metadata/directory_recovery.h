@@ -18,6 +18,8 @@ inline constexpr uint64_t max_reported_version = uint64_t{1} << 62;
 /// says that most mergers have accepted the store, and else by one. So a store that was rolled back does not
 /// overtake the nodes' versions while it waits for them.
 uint64_t compute_next_version(uint64_t number, bool is_verified);
+/// True if a commit after `earlier_number`, up to `number`, has taken that large step.
+bool has_verified_commit(uint64_t earlier_number, uint64_t number);
 
 AccessBlock make_superseded_cluster_block(uint64_t cluster_id);
 

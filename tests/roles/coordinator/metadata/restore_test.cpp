@@ -461,6 +461,17 @@ TEST_F(DivergedViewTest, MergerWhoseViewAnotherKeyHasSignedIsRefusedAndKeepsItsL
   EXPECT_FALSE(holder.directory->is_coordinator_reachable());
 }
 
+TEST_F(DivergedViewTest, RestoreKeepsARevocationOfAStoreThatFailedMergersHaveVerified) {
+  start_outdated_cluster(backup_);
+  execute_command(AdminAction::revoke_credential, "later");
+  for (TestNode* merger : list_failed_mergers()) kill_node(*merger);
+  replace_store(store_state_);
+  for (TestNode* merger : std::span(mergers_).subspan(4)) start_node(*merger);
+  simulation_.run_for(15s);
+  expect_merged_view();
+  EXPECT_TRUE(is_revoked("later"));
+}
+
 TEST_F(DivergedViewTest, MergeKeepsAnAllow) {
   start_outdated_cluster(backup_);
   overtake_stored_views();
