@@ -8,10 +8,11 @@ from typing import Any
 
 from checker import Checker
 from clients import make_unit
-from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, FIRST_SALVAGE_BUNDLE, LANGUAGES,
-                      SALVAGE_REASON, SUSPENDED, VIDEO, Bundle, ChannelDescription, Cursor, EndOfStream,
-                      Epoch, Error, ErrorCode, OutputUnit, Progress, PublishRequest, Rejection,
-                      SalvageAvailable, Unit, WatchAccepted, WatchRequest, compute_crc32c)
+from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, FIRST_LIVE_SALVAGE_BUNDLE,
+                      FIRST_SALVAGE_BUNDLE, LANGUAGES, SALVAGE_REASON, SUSPENDED, VIDEO, Bundle,
+                      ChannelDescription, Cursor, EndOfStream, Epoch, Error, ErrorCode, OutputUnit, Progress,
+                      PublishRequest, Rejection, SalvageAvailable, Unit, WatchAccepted, WatchRequest,
+                      compute_crc32c)
 from record import (Client, ClusterEvent, Event, Interval, Outage, ParameterChange, Placement, Record,
                     TimedFault)
 
@@ -311,6 +312,17 @@ class CheckerTest(unittest.TestCase):
 
     def test_accepts_salvage_after_two_lost_disks(self) -> None:
         self.assertEqual(find_violation_kinds(lose_two_disks(make_record())), set())
+
+    def test_checks_successor_of_hedge_in_live_salvage_as_output(self) -> None:
+        cursor = Cursor(INCARNATION - 1, FIRST_LIVE_SALVAGE_BUNDLE + 1)
+        hedge = make_client("hedge", [WatchRequest(CHANNEL, LANGUAGES[0], cursor), WatchAccepted(cursor),
+                                      WatchAccepted(Cursor(INCARNATION, 0)), make_bundle(0, LANGUAGES[0])])
+        hedge.is_abandoned = True
+        record = make_record()
+        record.viewers.append(hedge)
+        self.assertEqual(find_violation_kinds(record), set())
+        alter_message(hedge, -1, captions=())
+        self.assertEqual(find_violation_kinds(record), {"divergent_bundle"})
 
     def test_accepts_salvage_after_erasure_and_overlapping_restart(self) -> None:
         for outage in (Outage("b", -9, -7.9), Outage("b", -5, -4), Outage("c", -1.1, 0)):

@@ -105,7 +105,8 @@ class Checker:
         cursor = request.cursor
         last_timestamps_us: dict[int, int] = {}
         has_fragments = client.is_browser and client.channel in self.record.real_channels
-        is_salvage = cursor is not None and cursor.next_bundle >= FIRST_SALVAGE_BUNDLE
+        # A hedge can start inside a live salvage, and then continues with the successor's output.
+        is_salvage = request.is_pinned and cursor is not None and cursor.next_bundle >= FIRST_SALVAGE_BUNDLE
         outputs = self.salvages if is_salvage else self.fragment_outputs if has_fragments else self.outputs
         live_salvages = self.fragment_salvages if has_fragments else self.live_salvages
         if client.is_browser:
