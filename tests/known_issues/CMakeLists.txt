@@ -22,4 +22,7 @@ endfunction()
 add_known_seeds_test(shortages shortages "stall|needless_suspension|wrong_survivor|late_resume" --first-seed 70001
                      --seed-count 100)
 add_known_seeds_test(double_failures double_failures "stall" --first-seed 1001 --seed-count 200)
+add_known_seeds_test(fault_chain double_failures "stall" --first-seed 3101082 --seed-count 1)
+add_known_seeds_test(absent_mergers mergers "skipped_unit" --first-seed 3006968 --seed-count 1)
+add_known_seeds_test(salvage_in_shortage shortages_and_faults "skipped_unit" --first-seed 3101428 --seed-count 1)
 add_known_seeds_test(slow_last_copy double_failures "stall" --first-seed 860233 --seed-count 1)

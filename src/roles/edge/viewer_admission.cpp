@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/core/load_level.h"
+#include "protocol/peer/live_salvage.h"
 
 namespace tracksplit {
 namespace {
@@ -15,6 +16,12 @@ constexpr Duration max_loop_lag = 150ms;
 constexpr Duration min_retry_delay = 500ms;
 /// Above every bundle and salvage index, and low enough that no range from a cursor overflows.
 constexpr BundleIndex max_cursor_index = 2 * first_salvage_bundle;
+
+bool is_valid_cursor_index(BundleIndex index) {
+  const bool is_in_salvage_tail =
+      index >= SalvageTailId::first_bundle && index <= 2 * SalvageTailId::first_bundle;
+  return index <= max_cursor_index || is_in_salvage_tail;
+}
 
 }  // namespace
 
@@ -29,7 +36,7 @@ ViewerAdmission::ViewerAdmission(Runtime& runtime, const FeedPool& feeds, EdgeTo
 
 std::optional<Error> ViewerAdmission::admit_viewer(const WatchRequest& request, ChannelId channel,
                                                    ViewerProtocol protocol) {
-  if (request.cursor && request.cursor->next_bundle > max_cursor_index) {
+  if (request.cursor && !is_valid_cursor_index(request.cursor->next_bundle)) {
     return Error{.code = ErrorCode::invalid_request,
                  .message = fmt::format("the cursor's next_bundle={} exceeds {}", request.cursor->next_bundle,
                                         max_cursor_index)};

@@ -9,6 +9,8 @@ add_test(NAME simulation.extended_seeds COMMAND simulate --first-seed 1001 --see
 add_test(NAME simulation.churn_seeds COMMAND simulate --profile churn --seed-count 20)
 add_test(NAME simulation.double_failure_seeds COMMAND simulate --profile double_failures --seed-count 20)
 add_test(NAME simulation.shortage_fault_seeds COMMAND simulate --profile shortages_and_faults --seed-count 12)
+# A viewer resumes inside the tail of its live salvage.
+add_test(NAME simulation.salvage_tail_seed COMMAND simulate --profile shortages_and_faults --first-seed 3101442 --seed-count 1)
 add_test(NAME simulation.sentence_seeds COMMAND simulate --profile sentences --seed-count 16)
 add_test(NAME simulation.playout_delay_seeds COMMAND simulate --profile playout_delays --seed-count 12)
 add_test(NAME simulation.plain_viewer_seeds COMMAND simulate --profile plain_viewers --seed-count 24)
