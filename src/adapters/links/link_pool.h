@@ -48,6 +48,9 @@ class Link {
     is_urgent_connection_up_ ? urgent_connection_->send(message) : send(message);
   }
   size_t get_queued_size() const { return connection_ == nullptr ? 0 : connection_->get_queued_size(); }
+  std::optional<DeliveryStatus> get_delivery_status() const {
+    return connection_ == nullptr ? std::nullopt : connection_->get_delivery_status();
+  }
   /// Skips a message that the role does not know if the peer is newer, and throws ProtocolError otherwise.
   void handle_unknown_frame(const Frame& frame) const;
 

@@ -18,6 +18,19 @@
 
 namespace tracksplit {
 
+enum class ConnectionPhase : uint8_t {
+  /// The host name is being resolved, or the host has not accepted the TCP connection yet.
+  connecting,
+  /// The host has accepted it, which its kernel does even for a paused process. TLS is not established yet.
+  handshaking,
+  open,
+  closed,
+};
+
+/// A server refuses a TLS handshake, by closing the connection, if it cannot start it within about this time.
+/// So a client that abandons a handshake sooner after its last progress may abandon a healthy server.
+inline constexpr Duration max_handshake_queue_time = std::chrono::milliseconds(500);
+
 /// A framed, ordered byte stream. Destroying it closes it after a bounded attempt to deliver queued output.
 class Connection {
  public:
@@ -57,7 +70,7 @@ class Connection {
     for (const Bytes& slice : frames->slices) send_encoded(slice);
   }
   size_t get_queued_size() const { return output_.size(); }
-  /// Empty unless the transport is TCP. It costs two system calls.
+  /// Empty unless the transport is TCP. It costs one or two system calls.
   virtual std::optional<DeliveryStatus> get_delivery_status() const { return std::nullopt; }
 
   /// While paused, no frame is delivered and the peer eventually blocks.
@@ -71,6 +84,10 @@ class Connection {
   virtual std::string get_remote_address() const { return ""; }
   /// When the last byte arrived, even of an incomplete frame; the creation time before that.
   virtual Instant get_last_receive_time() const = 0;
+  virtual ConnectionPhase get_phase() const { return ConnectionPhase::open; }
+  /// Like get_last_receive_time, but each step of connecting counts too. It is now() while the handshake
+  /// waits for this process's own threads. Timeouts of an attempt count from here, not from its start.
+  virtual Instant get_last_progress_time() const { return get_last_receive_time(); }
   /// Complete once a frame has arrived.
   virtual CertificateNames get_certificate_names() const { return {}; }
 

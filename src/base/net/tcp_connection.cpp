@@ -103,7 +103,10 @@ void TcpConnection::send_shared(const SharedFramesPointer& frames) {
 
 std::optional<DeliveryStatus> TcpConnection::get_delivery_status() const {
   std::optional<DeliveryStatus> status = read_delivery_status(socket_.get());
-  if (status) status->written_size += get_queued_size();
+  if (!status) return std::nullopt;
+  const size_t queued_size = get_queued_size() + (tls_ != nullptr ? tls_->get_output().size() : 0);
+  status->written_size += queued_size;
+  status->unsent_size += queued_size;
   return status;
 }
 

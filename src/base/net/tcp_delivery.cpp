@@ -23,7 +23,9 @@ std::optional<DeliveryStatus> read_delivery_status(int socket) {
       in_flight_size * info.tcpi_sacked / std::max({info.tcpi_unacked, info.tcpi_sacked, 1U});
   return DeliveryStatus{.written_size = info.tcpi_bytes_acked + queued_size,
                         .delivered_size = info.tcpi_bytes_acked + sacked_size,
-                        .min_round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt))};
+                        .min_round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
+                        .round_trip = Duration(info.tcpi_rtt),
+                        .unsent_size = info.tcpi_notsent_bytes};
 }
 
 }  // namespace tracksplit
