@@ -11,6 +11,7 @@ class ForwardingRuntime : public Runtime {
 
   Instant now() const override { return runtime_.now(); }
   Instant get_observed_time() const override { return runtime_.get_observed_time(); }
+  ClockSample read_clocks() const override { return runtime_.read_clocks(); }
   uint64_t generate_random() override { return runtime_.generate_random(); }
   float get_utilization() const override { return runtime_.get_utilization(); }
   Duration get_lag() const override { return runtime_.get_lag(); }

@@ -223,6 +223,10 @@ Instant EventLoop::now() const {
   return impl_->now;
 }
 
+ClockSample EventLoop::read_clocks() const {
+  return {read_clock(), std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch())};
+}
+
 Instant EventLoop::get_observed_time() const {
   if (!impl_->is_running) impl_->advance_clocks({});
   return impl_->observed_time;

@@ -60,6 +60,7 @@ class EventLoop final : public Runtime {
 
   /// Outside run(), both clocks are read at the time of the call.
   Instant now() const override;
+  ClockSample read_clocks() const override;
   Instant get_observed_time() const override;
   uint64_t generate_random() override;
   float get_utilization() const override;

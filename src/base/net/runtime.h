@@ -121,6 +121,13 @@ class Timer {
   virtual bool is_running() const = 0;
 };
 
+/// Simultaneous readings of a node's two clocks.
+struct ClockSample {
+  Instant monotonic_time;
+  /// The wall clock, which may be wrong and may step.
+  Duration unix_time{};
+};
+
 class Runtime {
  public:
   using AcceptHandler = std::function<void(std::unique_ptr<Connection>)>;
@@ -132,6 +139,8 @@ class Runtime {
   /// Like now(), but it does not advance while this loop is stalled (paused, swapped out or blocked). Failure
   /// timeouts use it, so that a pause of this node is never taken for the silence of a peer.
   virtual Instant get_observed_time() const = 0;
+  /// Reads the clocks at this moment. A message may have arrived after now(), but not after this reading.
+  virtual ClockSample read_clocks() const { return {now(), now().time_since_epoch()}; }
   virtual uint64_t generate_random() = 0;
   /// Recent share of time that this loop was busy, from 0 to 1.
   virtual float get_utilization() const = 0;
