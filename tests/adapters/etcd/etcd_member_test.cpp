@@ -22,6 +22,7 @@
 #include "base/net/event_loop.h"
 #include "base/net/socket.h"
 #include "base/security/credentials.h"
+#include "known_issues/expected_failure.h"
 
 namespace tracksplit {
 namespace {
@@ -432,8 +433,8 @@ TEST_F(EtcdMemberTest, ConnectionsWithoutAHandshakeAreClosed) {
   const UniqueDescriptor client_socket = connect_silently(nodes_[0].options.client_listen_address);
   const UniqueDescriptor peer_socket = connect_silently(nodes_[0].options.peer_listen_address);
   ASSERT_TRUE(run_until([&] { return is_closed(peer_socket); }, timeout));
-  if (!run_until([&] { return is_closed(client_socket); }, 1s))
-    GTEST_SKIP() << "known issue: etcd's client port keeps the connection";
+  EXPECT_KNOWN_ISSUE(!run_until([&] { return is_closed(client_socket); }, 1s))
+      << "etcd's client port keeps the connection";
 }
 
 TEST(EtcdMemberOptionsTest, OldVersionIsRefused) {

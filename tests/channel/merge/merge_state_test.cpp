@@ -2,6 +2,7 @@
 
 #include "base/core/checksum.h"
 #include "channel/merge/channel_log_builder.h"
+#include "known_issues/expected_failure.h"
 
 namespace tracksplit {
 namespace {
@@ -249,7 +250,7 @@ TEST_F(HeldPictureTest, IsRepeatedAlsoAfterItsFirstRecordsHaveExpired) {
 TEST_F(HeldPictureTest, IsRepeatedForALargeGroupOfPictures) {
   for (int index = 0; index < 300; ++index, time += 40ms) log.add_unit(Source::video, time, 40ms);
   const std::vector<Payloads> pictures = pause_video(20s);
-  if (pictures.empty()) GTEST_SKIP() << "known issue: no picture is held, so HLS turns black";
+  EXPECT_KNOWN_ISSUE(pictures.empty()) << "no picture is held, so HLS turns black";
   EXPECT_EQ(pictures.front().size(), 303);
 }
 

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "known_issues/expected_failure.h"
 #include "media/gateway/audio_clock.h"
 
 namespace tracksplit {
@@ -278,7 +279,7 @@ TEST(TimelineTest, SmallForwardStepBehindAMuxerThatSortsByTimestampLeavesNoSkew)
   for (const Sample& sample : samples)
     final_shifts[sample.source] = sample.output_time.value() - sample.capture_time;
   const Duration skew = final_shifts.audio - final_shifts.video;
-  if (abs(skew - step) <= max_skew) GTEST_SKIP() << "known issue: skew_ms=" << skew / 1ms << " remains";
+  EXPECT_KNOWN_ISSUE(abs(skew - step) <= max_skew) << "skew_ms=" << skew / 1ms << " remains";
   EXPECT_TRUE(is_in_sync(samples));
 }
 

@@ -1,4 +1,5 @@
 #include "media/gateway/video_router.h"
+#include "known_issues/expected_failure.h"
 
 #include <gmock/gmock.h>
 
@@ -84,8 +85,8 @@ TEST_F(VideoRouterTest, PauseDuringTheReplayOfALargeGroupIsFilled) {
   picture_size = {1920, 1080};
   run_events('K' + std::string(99, '.'));
   const std::string result = run_events("_____");
-  if (result == '(' + std::string(100, 'd'))
-    GTEST_SKIP() << "known issue: no picture is repeated until the converter has caught up";
+  EXPECT_KNOWN_ISSUE(result == '(' + std::string(100, 'd'))
+      << "no picture is repeated until the converter has caught up";
   EXPECT_THAT(result, testing::HasSubstr("r"));
 }
 

@@ -5,6 +5,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/net/frame_splitter.h"
+#include "known_issues/expected_failure.h"
 #include "media/hls/test_bundles.h"
 #include "protocol/client/browser_messages.h"
 
@@ -187,7 +188,7 @@ TEST_F(StillPictureTest, LateViewerGetsAHeldGroupOfPictures) {
   stop_video(5);
   const Tracks tracks = read_edge(0, join_index);
   ASSERT_GT(tracks.filler_count, 0);
-  if (tracks.video.empty()) GTEST_SKIP() << "known issue: the viewer gets no keyframe";
+  EXPECT_KNOWN_ISSUE(tracks.video.empty()) << "the viewer gets no keyframe";
   EXPECT_TRUE(decode_pictures(tracks.video.back()).ends_with(last_picture));
 }
 

@@ -6,6 +6,7 @@
 #include <list>
 
 #include "base/net/socket.h"
+#include "known_issues/expected_failure.h"
 #include "media/hls/test_bundles.h"
 
 namespace tracksplit {
@@ -161,9 +162,9 @@ TEST_F(HlsServerTest, CdnWithATokenForOneChannelInItsUrlPassesOnNoSession) {
   const std::string playlist = fetch_url("/live/news/index.m3u8?token=secret");
   ASSERT_THAT(playlist, StartsWith("HTTP/1.1 200 "));
   const std::string query = "?session=" + derive_session_token("secret", {"news", incarnation, "127.0.0.1"});
-  if (playlist.find(query) != std::string::npos &&
-      fetch_url("/live/news/7/video/playlist.m3u8" + query).starts_with("HTTP/1.1 200 "))
-    GTEST_SKIP() << "known issue: the playlist that the CDN shares has a usable session";
+  EXPECT_KNOWN_ISSUE(playlist.find(query) != std::string::npos &&
+                     fetch_url("/live/news/7/video/playlist.m3u8" + query).starts_with("HTTP/1.1 200 "))
+      << "the playlist that the CDN shares has a usable session";
 }
 
 TEST_F(HlsServerTest, SessionTokenCanBeRevokedByItself) {

@@ -5,6 +5,7 @@
 #include <list>
 #include <regex>
 
+#include "known_issues/expected_failure.h"
 #include "media/h264/renditions.h"
 #include "media/hls/hls_resource.h"
 #include "media/hls/test_bundles.h"
@@ -232,7 +233,7 @@ TEST_F(HlsStreamTest, ColdEdgeEndsThePlaylistOfAnIncarnationThatItCannotRead) {
   stream.start_packaging();
   simulation.run_for(1s);
   const auto [status, playlist] = read_file(stream, "video/playlist.m3u8");
-  if (status == 503) GTEST_SKIP() << "known issue: the edge answers 503";
+  EXPECT_KNOWN_ISSUE(status == 503) << "the edge answers 503";
   EXPECT_THAT(playlist, HasSubstr("#EXT-X-ENDLIST"));
 }
 
@@ -343,14 +344,14 @@ TEST_F(MissingFileTest, EdgeHasTheLastFilesThatAnotherOneLists) {
   std::array<const HlsStream*, 2> edges{};
   ASSERT_NO_FATAL_FAILURE(end_edges_at_different_bundles(edges));
   const std::set<unsigned> statuses = list_statuses(*edges[1], *edges[0]);
-  if (statuses == std::set{200U, 503U}) GTEST_SKIP() << "known issue: the other edge lacks files";
+  EXPECT_KNOWN_ISSUE(statuses == std::set{200U, 503U}) << "the other edge lacks files";
   EXPECT_THAT(statuses, testing::ElementsAre(200));
 }
 
 TEST_F(MissingFileTest, ColdEdgeHasTheListedSegmentsWithAShortRetention) {
   const auto [warm, cold] = start_edges_with_short_retention();
   const std::set<unsigned> statuses = list_statuses(*cold, *warm);
-  if (statuses == std::set{200U, 503U}) GTEST_SKIP() << "known issue: the cold edge lacks files";
+  EXPECT_KNOWN_ISSUE(statuses == std::set{200U, 503U}) << "the cold edge lacks files";
   EXPECT_THAT(statuses, testing::ElementsAre(200));
 }
 

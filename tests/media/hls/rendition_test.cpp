@@ -4,6 +4,7 @@
 #include <regex>
 #include <set>
 
+#include "known_issues/expected_failure.h"
 #include "media/hls/playlist.h"
 #include "media/hls/test_bundles.h"
 
@@ -334,7 +335,7 @@ TEST_F(RenditionTest, AudioOfALowSampleRateIsInSyncAfterAPause) {
     const SourceTime play_time(frames.front().time + (std::ssize(frames) - 1) * packet_duration);
     skew = std::max(skew, abs(play_time - bundles.back().audio.packets[0].unit.timestamp));
   }
-  if (skew > 24ms && skew < packet_duration) GTEST_SKIP() << "known issue: skew_ms=" << skew / 1ms;
+  EXPECT_KNOWN_ISSUE(skew > 24ms && skew < packet_duration) << "skew_ms=" << skew / 1ms;
   EXPECT_LE(skew, 24ms);
 }
 
@@ -347,8 +348,8 @@ TEST_F(RenditionTest, DecoderOutputsNoDecodeOnlyFrame) {
     takeover.insert(takeover.end() - 1, bundles[index].video.frames[0])->unit.flags |=
         unit_flags::decode_only;
   const size_t picture_count = decode_track(Kind::video).size();
-  if (picture_count == bundles.size() + reference_count)
-    GTEST_SKIP() << "known issue: the decode-only frames are pictures of the track";
+  EXPECT_KNOWN_ISSUE(picture_count == bundles.size() + reference_count)
+      << "the decode-only frames are pictures of the track";
   EXPECT_EQ(picture_count, bundles.size());
 }
 

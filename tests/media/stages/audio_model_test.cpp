@@ -9,6 +9,7 @@
 #include <boost/process/search_path.hpp>
 #include <numeric>
 
+#include "known_issues/expected_failure.h"
 #include "media/stages/clip.h"
 #include "media/stages/sentence_stream.h"
 #include "media/stages/transcript.h"
@@ -168,8 +169,8 @@ TEST_F(AudioModelTest, FilterThatChangesNothingKeepsTheUpperBandOfHighEfficiency
   const std::vector<Unit> input =
       clips.generate_units(fmt::format("-i '{}/he_aac_v1.aac' -c copy", DATA_DIRECTORY));
   const double energy_ratio = measure_upper_band(run_model(input)) / measure_upper_band(input);
-  if (energy_ratio > 0 && energy_ratio < 0.25)
-    GTEST_SKIP() << "known issue: the upper band has energy_ratio=" << energy_ratio;
+  EXPECT_KNOWN_ISSUE(energy_ratio > 0 && energy_ratio < 0.25)
+      << "the upper band has energy_ratio=" << energy_ratio;
   EXPECT_NEAR(energy_ratio, 1, 0.5);
 }
 

@@ -11,6 +11,7 @@
 
 #include "adapters/stage/stage_check.h"
 #include "channel/merge/silence.h"
+#include "known_issues/expected_failure.h"
 #include "media/stages/clip.h"
 #include "media/stages/transcript.h"
 
@@ -272,10 +273,10 @@ TEST(Transcribe, GivesNoCaptionForSpeechBeforeARestartWhoseGapIsClosed) {
   const std::vector<Unit> transcribed = process_units(make_waiting_offer("transcribe"), input);
   const std::vector<Unit> captions = process_units(make_stage_offer("captions", Source::audio), transcribed);
   ASSERT_EQ(captions.size(), input.size());
-  for (const Unit& unit : captions) {
-    if (!unit.payload.empty() && unit.timestamp >= stop_time)
-      GTEST_SKIP() << "known issue: a caption follows the restart: " << unit.payload.as_text();
-  }
+  const auto late_caption = std::ranges::find_if(
+      captions, [&](const Unit& unit) { return !unit.payload.empty() && unit.timestamp >= stop_time; });
+  EXPECT_KNOWN_ISSUE(late_caption != captions.end())
+      << "a caption follows the restart: " << late_caption->payload.as_text();
 }
 
 TEST(Transcribe, KeepsAnsweringWhileTheRecognizerIsStalledAndThenSkipsAhead) {

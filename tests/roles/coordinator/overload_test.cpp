@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "known_issues/expected_failure.h"
 #include "roles/coordinator/channels/quorum_loss.h"
 #include "roles/coordinator/control_plane_fixture.h"
 #include "roles/coordinator/nodes/node_registry.h"
@@ -430,8 +431,8 @@ TEST_F(DiskSpaceTest, FullLogsGetSpaceBeforeTheRemainingChannelsStall) {
   ASSERT_THAT(live_count, AllOf(Ge(9), Le(12)));
   finish_stopping_channels();
   simulation_.run_for(1500ms);
-  if (get_view().get_channels().size() == 20)
-    GTEST_SKIP() << "known issue: ended channels keep their space on full disks for 3 s";
+  EXPECT_KNOWN_ISSUE(get_view().get_channels().size() == 20)
+      << "ended channels keep their space on full disks for 3 s";
   EXPECT_EQ(get_view().get_channels().size(), live_count);
 }
 

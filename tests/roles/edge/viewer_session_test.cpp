@@ -1,4 +1,5 @@
 #include "base/core/checksum.h"
+#include "known_issues/expected_failure.h"
 #include "roles/edge/edge_fixture.h"
 
 namespace tracksplit {
@@ -316,8 +317,7 @@ TEST_F(NativeSessionTest, PackagerGetsTheTailOfALiveSalvage) {
   const uint64_t expected_count = channel.salvage_bundle_count + 1;
   ASSERT_EQ(recording.arrival_times.size(),
             channel.released_ends[0] + expected_count + recording.get_next_bundle());
-  if (salvaged_count == channel.salvage_bundle_count)
-    GTEST_SKIP() << "known issue: the packager lacks the tail";
+  EXPECT_KNOWN_ISSUE(salvaged_count == channel.salvage_bundle_count) << "the packager lacks the tail";
   EXPECT_EQ(salvaged_count, expected_count);
 }
 
@@ -432,8 +432,9 @@ TEST_F(NativeSessionTest, CursorAtAnotherEdgeGetsAnErrorInsteadOfTheRepeatsOfARo
   viewer.emplace(viewer_host, options, handlers);
   channel.is_stalled = {};
   simulation.run_for(2s);
-  if (sequences.size() > bundle_count && sequences[bundle_count] <= sequences[bundle_count - 1])
-    GTEST_SKIP() << "known issue: the viewer gets sequence=" << sequences[bundle_count] << " again";
+  EXPECT_KNOWN_ISSUE(sequences.size() > bundle_count &&
+                     sequences[bundle_count] <= sequences[bundle_count - 1])
+      << "the viewer gets sequence=" << sequences[bundle_count] << " again";
   EXPECT_EQ(error.value_or(Error{}).code, ErrorCode::cursor_expired);
 }
 
@@ -512,8 +513,8 @@ TEST_P(SuccessorSessionTest, ViewerIsNotMovedToTheNextShowIfTheEndIsUnreachable)
   add_channel(ChannelId{20});
   view.channels.at(ChannelId{20}).session_id = 2;
   simulation.run_for(5s);
-  if (recording.accepted_cursors.back().incarnation == ChannelId{20})
-    GTEST_SKIP() << "known issue: the viewer continues into the next show";
+  EXPECT_KNOWN_ISSUE(recording.accepted_cursors.back().incarnation == ChannelId{20})
+      << "the viewer continues into the next show";
   EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 0}));
 }
 
@@ -616,8 +617,8 @@ TEST_P(OverlappingSuccessorTest, CursorOfAnUnreachableLogDoesNotGoBackInTime) {
   const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 40}});
   simulation.run_for(3s);
   ASSERT_FALSE(recording.accepted_cursors.empty());
-  if (recording.accepted_cursors.back() == Cursor{successor_id, 0})
-    GTEST_SKIP() << "known issue: the edge does not know the viewer's last timestamp";
+  EXPECT_KNOWN_ISSUE(recording.accepted_cursors.back() == Cursor{successor_id, 0})
+      << "the edge does not know the viewer's last timestamp";
   EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{successor_id, 60}));
 }
 

@@ -1,4 +1,5 @@
 #include "client/publisher.h"
+#include "known_issues/expected_failure.h"
 #include "roles/ingest/fake_cluster.h"
 
 namespace tracksplit {
@@ -168,7 +169,7 @@ TEST_F(InputPacingTest, BacklogOfASingleReconnectCountsInAShortage) {
   run_merger(200, 6s);
   ASSERT_THAT(suspended_indexes, AllOf(Contains(5), Not(Contains(0))));
   ASSERT_LT(max_backlog, max_output_delay + 1s);
-  if (max_backlog >= max_output_delay) GTEST_SKIP() << "known issue: max_backlog_ms=" << max_backlog / 1ms;
+  EXPECT_KNOWN_ISSUE(max_backlog >= max_output_delay) << "max_backlog_ms=" << max_backlog / 1ms;
 }
 
 TEST_F(InputPacingTest, BacklogOfAReconnectSuspendsNothingWithoutAShortage) {

@@ -1,3 +1,4 @@
+#include "known_issues/expected_failure.h"
 #include "simulation/checks/scripted_run.h"
 #include "simulation/checks/sequence_recorder.h"
 
@@ -149,8 +150,7 @@ TEST_P(BackupPublisherTest, LiveViewerGetsEveryUnitIfNoReplicaRemains) {
   ASSERT_LE(missing_count, 4 * max_in_flight_count);
   for (SimulatedNode* merger : mergers) get_cluster().start_node(*merger);
   finish_run();
-  if (!HasFailure() && missing_count > 0)
-    GTEST_SKIP() << "known issue: the live viewer lacks unit_count=" << missing_count;
+  EXPECT_KNOWN_ISSUE(missing_count > 0) << "the live viewer lacks unit_count=" << missing_count;
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "adapters/stage/synthetic_work.h"
+#include "known_issues/expected_failure.h"
 #include "protocol/peer/stream_messages.h"
 #include "roles/coordinator/pipelines/builtin_pipelines.h"
 #include "simulation/checks/unit_loss_fixture.h"
@@ -20,8 +21,8 @@ TEST_F(KnownLossTest, ViewerThatResumesBeyondTheFramesOfAShorterLogGetsTheLastAu
   const bool has_only_audio =
       std::ranges::count(skipped_units, Source::video, &UnitSet::value_type::first) == 0;
   // At most the packets of the lag.
-  if (!skipped_units.empty() && has_only_audio && skipped_units.size() <= 16)
-    GTEST_SKIP() << "known issue: the viewer has skipped packet_count=" << skipped_units.size() << " packets";
+  EXPECT_KNOWN_ISSUE(!skipped_units.empty() && has_only_audio && skipped_units.size() <= 16)
+      << "the viewer has skipped packet_count=" << skipped_units.size() << " packets";
   EXPECT_THAT(skipped_units, IsEmpty());
 }
 
@@ -34,8 +35,8 @@ TEST_F(KnownLossTest, SpareCopiesALogBeforeItsLastHolderIsErased) {
   UnitSet missing_units = acknowledged_units;
   for (const SimulatedNode* merger : get_cluster().list_nodes(Role::merger))
     missing_units = subtract_units(missing_units, list_stored_units(*merger));
-  if (missing_units == exposed_units)
-    GTEST_SKIP() << "known issue: no disk has missing_count=" << missing_units.size() << " units";
+  EXPECT_KNOWN_ISSUE(missing_units == exposed_units)
+      << "no disk has missing_count=" << missing_units.size() << " units";
   EXPECT_THAT(missing_units, IsEmpty());
 }
 
@@ -55,8 +56,7 @@ TEST_F(KnownStallTest, HungStageThatMayAnswerInBurstsFallsBackInTime) {
   run_for(12s);
   ASSERT_GT(get_live_viewer().raw_bundle_count, 0);
   const Duration gap = get_live_viewer().longest_gap;
-  if (!HasFailure() && abs(gap - hanging.max_latency) < 1s)
-    GTEST_SKIP() << "known issue: the viewer has gap_ms=" << gap / 1ms;
+  EXPECT_KNOWN_ISSUE(abs(gap - hanging.max_latency) < 1s) << "the viewer has gap_ms=" << gap / 1ms;
   expect_live_viewer(2s);
 }
 

@@ -1,5 +1,6 @@
 // Expected failures at a lost quorum; see tests/known_issues/README.md.
 
+#include "known_issues/expected_failure.h"
 #include "roles/ingest/retained_units.h"
 #include "simulation/checks/unit_loss_fixture.h"
 
@@ -21,8 +22,8 @@ TEST_F(KnownLossTest, LiveViewerGetsTheUnitsOfAnAbsentMajorityIfTheIngestFailsTo
   ASSERT_EQ(get_workload().get_incarnation_count(), 2);
   skipped_units = subtract_units(acknowledged_units, recording.units);
   ASSERT_THAT(subtract_units(skipped_units, exposed_units), IsEmpty());
-  if (!skipped_units.empty())
-    GTEST_SKIP() << "known issue: the viewer has skipped unit_count=" << skipped_units.size() << " units";
+  EXPECT_KNOWN_ISSUE(!skipped_units.empty())
+      << "the viewer has skipped unit_count=" << skipped_units.size() << " units";
 }
 
 /// A live viewer reads the channel while `replicas[2]` lags.
@@ -45,8 +46,8 @@ class AbsentMajorityTest : public UnitLossTest {
     ASSERT_EQ(get_workload().get_incarnation_count(), 2);
     skipped_units = subtract_units(acknowledged_units, recordings.front().units);
     ASSERT_THAT(subtract_units(skipped_units, exposed_units), IsEmpty());
-    if (!skipped_units.empty())
-      GTEST_SKIP() << "known issue: the viewer has skipped unit_count=" << skipped_units.size() << " units";
+    EXPECT_KNOWN_ISSUE(!skipped_units.empty())
+        << "the viewer has skipped unit_count=" << skipped_units.size() << " units";
   }
 };
 
@@ -82,8 +83,8 @@ TEST_F(KnownLossTest, LiveSalvageHasTheCaptionsThatWereLateAtItsStart) {
   skipped_units = subtract_units(acknowledged_units, recording.captions);
   std::erase_if(skipped_units, [](const auto& unit) { return unit.first == Source::video; });
   // At most the packets of the stage's delay.
-  if (!skipped_units.empty() && skipped_units.size() <= 25)
-    GTEST_SKIP() << "known issue: the viewer lacks caption_count=" << skipped_units.size() << " captions";
+  EXPECT_KNOWN_ISSUE(!skipped_units.empty() && skipped_units.size() <= 25)
+      << "the viewer lacks caption_count=" << skipped_units.size() << " captions";
   EXPECT_THAT(skipped_units, IsEmpty());
 }
 
@@ -99,7 +100,7 @@ TEST_F(KnownLossTest, IncompleteLastCopyEndsWithAnErrorIfThePublisherAndTheInges
   run_for(2s);
   ASSERT_TRUE(output.is_finished);
   ASSERT_EQ(subtract_units(exposed_units, output.units), exposed_units);
-  if (!output.error) GTEST_SKIP() << "known issue: the output ends without an error";
+  EXPECT_KNOWN_ISSUE(!output.error) << "the output ends without an error";
   EXPECT_EQ(output.error->code, ErrorCode::cursor_expired);
 }
 
@@ -122,8 +123,8 @@ class LossyRestoreTest : public UnitLossTest {
     for (const SimulatedNode* merger : replicas)
       missing_units = subtract_units(missing_units, list_stored_units(*merger));
     ASSERT_THAT(subtract_units(missing_units, exposed_units), IsEmpty());
-    if (!missing_units.empty())
-      GTEST_SKIP() << "known issue: no disk has missing_count=" << missing_units.size() << " units";
+    EXPECT_KNOWN_ISSUE(!missing_units.empty())
+        << "no disk has missing_count=" << missing_units.size() << " units";
   }
 };
 
@@ -152,8 +153,8 @@ TEST_F(KnownLossTest, ViewerWithDefaultOptionsGetsConsecutiveIndexesAtALiveSalva
   for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
   run_for(3s);
   ASSERT_EQ(viewer.get_cursor().value().incarnation, get_workload().get_current_incarnation());
-  if (skip_targets.size() == 1 && skip_targets.front() >= first_live_salvage_bundle)
-    GTEST_SKIP() << "known issue: the index skips to the live salvage";
+  EXPECT_KNOWN_ISSUE(skip_targets.size() == 1 && skip_targets.front() >= first_live_salvage_bundle)
+      << "the index skips to the live salvage";
   EXPECT_THAT(skip_targets, IsEmpty());
 }
 

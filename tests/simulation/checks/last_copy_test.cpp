@@ -1,4 +1,5 @@
 #include "adapters/directory/orphans.h"
+#include "known_issues/expected_failure.h"
 #include "protocol/peer/control_messages.h"
 #include "protocol/peer/stream_messages.h"
 #include "simulation/checks/scripted_run.h"
@@ -396,7 +397,7 @@ TEST_F(LastCopyTest, PinnedViewerFinishesBesideOneAbsentAndOneRestartedReplica) 
   const Reading reading = read_output();
   ASSERT_GT(reading.bundle_count, 60);
   ASSERT_FALSE(reading.error);
-  if (!reading.is_finished) GTEST_SKIP() << "known issue: the end waits until the absent merger is lost";
+  EXPECT_KNOWN_ISSUE(!reading.is_finished) << "the end waits until the absent merger is lost";
 }
 
 TEST_F(LastCopyTest, IncarnationEndsIfAllMergersAreRestoredFromBeforeItsStart) {

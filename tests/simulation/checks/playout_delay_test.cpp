@@ -1,6 +1,7 @@
 // Every run checks the minimum delay of each unit at each viewer (`early_release`).
 
 #include "adapters/stage/synthetic_work.h"
+#include "known_issues/expected_failure.h"
 #include "roles/coordinator/pipelines/builtin_pipelines.h"
 #include "simulation/checks/scripted_run.h"
 
@@ -156,7 +157,7 @@ TEST_P(PlayoutDelayTest, MergersThatHaveAllRestartedReleaseTheEndInTime) {
   finish_run();
   const Duration gap = get_live_viewer().longest_gap;
   ASSERT_LT(gap / 1ms, 4000);
-  if (gap >= 2s) GTEST_SKIP() << "known issue: the viewer has gap_ms=" << gap / 1ms;
+  EXPECT_KNOWN_ISSUE(gap >= 2s) << "the viewer has gap_ms=" << gap / 1ms;
 }
 
 TEST_P(PlayoutDelayTest, RestartedMergersLearnTheArrivalsFromASurvivor) {
@@ -311,7 +312,9 @@ TEST_P(PlayoutDelayTest, ViewerThatChangesItsEdgeDoesNotWaitForTheHistoryOfANewL
   ASSERT_FALSE(viewer.is_finished);
   const Duration gap =
       std::max(viewer.longest_gap, run->get_simulation().get_time() - viewer.last_bundle_time.value());
-  if (gap >= 2s) GTEST_SKIP() << "known issue: the viewer has gap_ms=" << gap / 1ms;
+  if (delay == 20s) {
+    EXPECT_KNOWN_ISSUE(gap >= 2s) << "the viewer has gap_ms=" << gap / 1ms;
+  }
   expect_live_viewer(2s);
 }
 
@@ -351,8 +354,8 @@ TEST_P(PlayoutDelayTest, NewViewerGetsTheDelayedEndOfABroadcastAfterTheNextOneSt
   // An earlier viewer still receives the first broadcast.
   expect_live_viewer(1s);
   ASSERT_FALSE(viewer.is_finished);
-  if (!HasFailure() && viewer.bundle_count == 0)
-    GTEST_SKIP() << "known issue: the viewer waits for the playout delay of the next broadcast";
+  EXPECT_KNOWN_ISSUE(viewer.bundle_count == 0)
+      << "the viewer waits for the playout delay of the next broadcast";
   EXPECT_GT(viewer.bundle_count, 0);
 }
 
@@ -409,8 +412,8 @@ TEST_P(PlayoutDelayTest, NewViewerStartsNearTheEndOfARestartedPredecessor) {
   ASSERT_GT(bundle_count, 0);
   // 4 s at 30 frames a second, and 3 s back to a keyframe.
   constexpr uint64_t max_bundle_count = (4 + 3) * 30;
-  if (incarnation_count > 1 && bundle_count > max_bundle_count)
-    GTEST_SKIP() << "known issue: the viewer starts too far back: bundle_count=" << bundle_count;
+  EXPECT_KNOWN_ISSUE(incarnation_count > 1 && bundle_count > max_bundle_count)
+      << "the viewer starts too far back: bundle_count=" << bundle_count;
   EXPECT_LE(bundle_count, max_bundle_count);
 }
 

@@ -1,4 +1,5 @@
 #include "adapters/status/status_document.h"
+#include "known_issues/expected_failure.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {
@@ -94,7 +95,7 @@ TEST_F(ReusedIdTest, SecondRestoreReusesNoIdIfTheClockHasNotAdvanced) {
   restore_backup();
   const ChannelId id = start_and_forget_channel();
   const ChannelId other_id = start_other_channel();
-  if (other_id == id) GTEST_SKIP() << "known issue: the id is reused";
+  EXPECT_KNOWN_ISSUE(other_id == id) << "the id is reused";
   EXPECT_GT(other_id, id);
 }
 

@@ -1,5 +1,6 @@
 #include "app/admin/cluster_client.h"
 #include "channel/replication/stored_log.h"
+#include "known_issues/expected_failure.h"
 #include "simulation/checks/unit_loss_fixture.h"
 
 namespace tracksplit {
@@ -182,7 +183,7 @@ TEST_P(LateReportTest, ViewerThatReachesTheEndOfAnIncompleteLogFirstGetsAnError)
 TEST_P(LateReportTest, ViewerGetsAnErrorIfTheReportExceedsItsTimeout) {
   ASSERT_NO_FATAL_FAILURE(read_incomplete_log(6s));
   const std::optional<Error>& error = recordings.front().error;
-  if (!error) GTEST_SKIP() << "known issue: the output ends without an error";
+  EXPECT_KNOWN_ISSUE(!error) << "the output ends without an error";
   EXPECT_EQ(error->code, ErrorCode::cursor_expired);
 }
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "app/admin/cluster_client.h"
+#include "known_issues/expected_failure.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {
@@ -159,7 +160,7 @@ TEST_P(WaitingBackupTest, OperatorsEndRefusesAClientThatOmitsTheAwaitedIncarnati
   end_channel();
   expect_final_error();
   send_request(2);
-  if (!HasFailure() && is_accepted) GTEST_SKIP() << "known issue: the backup has started a new broadcast";
+  EXPECT_KNOWN_ISSUE(is_accepted) << "the backup has started a new broadcast";
   EXPECT_EQ(error_code, ErrorCode::channel_ended);
 }
 

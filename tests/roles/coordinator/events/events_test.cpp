@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "app/admin/cluster_client.h"
+#include "known_issues/expected_failure.h"
 #include "roles/coordinator/control_plane_fixture.h"
 
 namespace tracksplit {
@@ -66,8 +67,8 @@ TEST_F(EventsTest, ProblemThatBeginsAndEndsDuringAFailoverIsAnnounced) {
   output_activity_.fallback_reason = FallbackReason::none;
   simulation_.run_for(10s);
   ASSERT_THAT(list_events(channel_started), SizeIs(1));
-  if (list_events(channel_fell_back).empty() && list_events(channel_recovered).empty())
-    GTEST_SKIP() << "known issue: the fallback has no event";
+  EXPECT_KNOWN_ISSUE(list_events(channel_fell_back).empty() && list_events(channel_recovered).empty())
+      << "the fallback has no event";
   EXPECT_THAT(list_events(channel_fell_back), SizeIs(1));
   EXPECT_THAT(list_events(channel_recovered), SizeIs(1));
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "known_issues/expected_failure.h"
 #include "roles/coordinator/control_plane_fixture.h"
 #include "roles/coordinator/metadata/view_signer.h"
 
@@ -252,7 +253,7 @@ TEST_F(RestoreTest, OldNodesJoinAClusterThatHasStartedAChannelWithoutThem) {
       ASSERT_EQ(view.get_channels().at(id).name, channel.name);
   }
   ASSERT_NE(get_view().find_channel_by_name("news"), nullptr);
-  if (!old_ingest->directory->is_coordinator_reachable()) GTEST_SKIP() << "known issue: the cluster is split";
+  EXPECT_KNOWN_ISSUE(!old_ingest->directory->is_coordinator_reachable()) << "the cluster is split";
   EXPECT_EQ(get_view().get_cluster_id(), old_cluster_id);
 }
 
@@ -476,7 +477,7 @@ TEST_F(DivergedViewTest, MergeKeepsAnAllow) {
   start_outdated_cluster(backup_);
   overtake_stored_views();
   expect_merged_view();
-  if (!HasFailure() && is_revoked("allowed")) GTEST_SKIP() << "known issue: the key is revoked again";
+  EXPECT_KNOWN_ISSUE(is_revoked("allowed")) << "the key is revoked again";
 }
 
 /// The four mergers keep running behind a partition.
@@ -556,8 +557,7 @@ TEST_F(RestoreTest, ChannelThatLacksLaterOperatorSettingsSurvivesTheRestore) {
   const ChannelId show = start_channel("show");
   heal_partitions();
   ASSERT_EQ(get_entry(start_channel("show")).config.value().request.playout_delay, 1s);
-  if (get_view().find_channel(show) == nullptr)
-    GTEST_SKIP() << "known issue: the restore has removed the channel";
+  EXPECT_KNOWN_ISSUE(get_view().find_channel(show) == nullptr) << "the restore has removed the channel";
 }
 
 TEST_F(RestoreTest, KeyThatAnOutdatedStoreReportsAsNotBlockedIsAllowed) {
@@ -589,7 +589,7 @@ TEST_F(RestoreTest, NodeThatIsCutOffRefusesARevokedToken) {
   const bool is_refused = find_token_refusal({.token_id = "token"}, get_view().get_blocks()).has_value();
   heal_partitions();
   ASSERT_TRUE(is_revoked("token"));
-  if (!is_refused) GTEST_SKIP() << "known issue: the node has accepted the token until the partition ended";
+  EXPECT_KNOWN_ISSUE(!is_refused) << "the node has accepted the token until the partition ended";
 }
 
 TEST_F(RestoreTest, NewIdExceedsThatOfEveryStoredReplica) {
@@ -915,7 +915,7 @@ TEST_F(ViewTrustTest, ForgedViewOfAMergerUndoesNoRevocationWithoutAKey) {
   restart_coordinators();
   ASSERT_TRUE(is_revoked("token"));
   offer_forged_view(Role::merger, {});
-  if (!HasFailure() && !is_revoked("token")) GTEST_SKIP() << "known issue: an unsigned view is believed";
+  EXPECT_KNOWN_ISSUE(!is_revoked("token")) << "an unsigned view is believed";
   EXPECT_EQ(get_view().get_channels().size(), 4);
 }
 

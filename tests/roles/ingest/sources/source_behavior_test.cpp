@@ -4,6 +4,7 @@
 
 #include "client/publisher.h"
 #include "client/viewer.h"
+#include "known_issues/expected_failure.h"
 #include "roles/coordinator/pipelines/builtin_pipelines.h"
 #include "simulation/cluster/simulated_cluster.h"
 
@@ -396,7 +397,7 @@ TEST_F(SilenceDuringLagTest, ViewerGetsEveryUnitIfTheVideoFallsSilent) {
   constexpr Duration lag_duration = 2s;
   const size_t skipped_count = count_skipped_units(lag_duration);
   ASSERT_LE(skipped_count, lag_duration / unit_interval);
-  if (skipped_count > 0) GTEST_SKIP() << "known issue: the viewer has skipped unit_count=" << skipped_count;
+  EXPECT_KNOWN_ISSUE(skipped_count > 0) << "the viewer has skipped unit_count=" << skipped_count;
 }
 
 }  // namespace
