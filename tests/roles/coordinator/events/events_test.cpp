@@ -60,12 +60,17 @@ TEST_F(EventsTest, ProblemThatBeginsAndEndsDuringAFailoverIsAnnounced) {
   start_cluster(3);
   start_channel("news");
   simulation_.run_for(1s);
-  // The other coordinators wait for the lease of a silent one.
-  get_leader().host.pause();
+  // The other coordinators take over only after the fallback.
+  const TestCoordinator& leader = get_leader();
+  for (TestCoordinator& coordinator : coordinators_) coordinator.host.pause();
   output_activity_.fallback_reason = FallbackReason::no_processor;
   simulation_.run_for(1s);
   output_activity_.fallback_reason = FallbackReason::none;
-  simulation_.run_for(10s);
+  simulation_.run_for(1s);
+  for (TestCoordinator& coordinator : coordinators_) {
+    if (&coordinator != &leader) coordinator.host.resume();
+  }
+  simulation_.run_for(9s);
   ASSERT_THAT(list_events(channel_started), SizeIs(1));
   EXPECT_KNOWN_ISSUE(list_events(channel_fell_back).empty() && list_events(channel_recovered).empty())
       << "the fallback has no event";
