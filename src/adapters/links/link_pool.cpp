@@ -6,6 +6,7 @@
 #include <bitset>
 #include <map>
 
+#include "base/core/frame_samples.h"
 #include "base/net/frame_splitter.h"
 #include "protocol/client/client_messages.h"
 
@@ -192,6 +193,8 @@ class LinkPool::Impl {
     std::string json = handlers_.on_status ? handlers_.on_status(request) : "{}";
     const std::string process = runtime_.get_process_status();
     if (process == "{}" || json == "{}" || !json.ends_with('}')) return json;
+    if (request.has_frame_samples)
+      json.insert(json.size() - 1, R"(,"frame_samples":)" + format_frame_samples());
     std::vector<std::string> links;
     for (const auto& [id, link] : links_) {
       // Control links carry no channel, and a coordinator has one for each node.

@@ -26,9 +26,12 @@ struct Hello {
 /// Sent instead of Hello by a tool that wants one StatusReply.
 struct StatusRequest {
   static constexpr MessageType type = 101;
+  static constexpr size_t base_field_count = 1;
   /// Adds per-channel detail: for the channel of this name, or for all if it is "*". The active coordinator
   /// also accepts names with commas between them, and "!" for the condition of every channel.
   std::string channel;
+  /// Adds "frame_samples" (base/core/frame_samples.h).
+  bool has_frame_samples = false;
 };
 
 struct StatusReply {

@@ -110,6 +110,7 @@ void BundleCache::split_video(Entry& entry, const EncodedVideoPart& part) {
   }
   if (video.frames.empty()) return;
   entry.frame_duration = video.frames.back().unit.get_duration();
+  entry.frame_timestamp = video.frames.back().unit.timestamp;
   entry.has_replay = video.frames.size() > 1;
   if (video.is_independent()) entry.keyframes.set();
   const VideoRenditions renditions =

@@ -41,6 +41,7 @@ class BundleCache {
     bool has_held_picture = false;
     /// Zero without a frame.
     Duration frame_duration{};
+    SourceTime frame_timestamp;
     /// The best rendition's encoded BundleVideo, shared by all outputs. Private pictures have been removed.
     Bytes video;
     /// The same with all renditions in each payload, and then each lower rendition. Empty if there is none.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/core/frame_samples.h"
+
 namespace tracksplit {
 namespace {
 
@@ -80,6 +82,8 @@ void Feed::handle_message(const EncodedVideoPart& part) {
   if (part.index == cache_->get_video_end() && !timestamp_guard_.check_part(part))
     return handle_divergence(part.index);
   if (!cache_->add_video(part, runtime_.now())) return handle_duplicate(part);
+  if (const BundleCache::Entry& entry = cache_->get_entry(part.index); entry.frame_duration > 0us)
+    sample_frame(FramePoint::edge_received, channel_, entry.frame_timestamp);
   if (!range_) detect_delayed_part(part.index);
   const std::optional<Instant> previous_time = std::exchange(last_bundle_time_, runtime_.now());
   if (previous_time && !range_) gaps_.add_sample(runtime_.now() - *previous_time);

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/core/check.h"
+#include "base/core/frame_samples.h"
 
 namespace tracksplit {
 
@@ -32,6 +33,7 @@ void LeaderStream::close(bool should_notify) {
 
 void LeaderStream::send_unit(Unit unit) {
   TRACKSPLIT_CHECK(!is_end_sent_);
+  if (unit.source == Source::video) sample_frame(FramePoint::ingest_received, key_.channel, unit.timestamp);
   unit_times_[unit.source].push_back({unit.sequence, runtime_.now(), unit.timestamp});
   if (runtime_.now() < backlog_deadline_) backlog_end_[unit.source] = unit_times_[unit.source].back();
   InputUnit message{key_, std::move(unit)};

@@ -1,9 +1,23 @@
 #include "roles/merger/channel_leader.h"
 
 #include "adapters/directory/orphans.h"
+#include "base/core/frame_samples.h"
 #include "base/core/output_delay.h"
 
 namespace tracksplit {
+namespace {
+
+/// Call it before `state` has `record`.
+void sample_record(ChannelId channel, const MergeState& state, const Record& record) {
+  if (const auto* logged = std::get_if<UnitRecord>(&record);
+      logged != nullptr && logged->unit.source == Source::video)
+    sample_frame(FramePoint::leader_received, channel, logged->unit.timestamp);
+  if (const auto* decision = std::get_if<DecisionRecord>(&record);
+      decision != nullptr && decision->track == video_track)
+    sample_frame(FramePoint::leader_decided, channel, get_track_times(state, video_track).first);
+}
+
+}  // namespace
 
 ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, PlayoutClock& clock,
                              MergeState state, std::function<void()> request_flush)
@@ -97,6 +111,7 @@ void ChannelLeader::append(Record record) {
     replica_.request_commit();
   }
   apply_replica_entries();
+  sample_record(replica_.get_log().get_channel(), state_, record);
   const LogEntry entry{replica_.get_term(), std::move(record)};
   replica_.append(entry);
   apply_record(entry.record);
@@ -120,6 +135,7 @@ void ChannelLeader::apply_record(const Record& record) {
     if (std::holds_alternative<EndRelease>(release)) finish_index_ = index;
     if (const auto* video = std::get_if<VideoRelease>(&release)) {
       output_meter_.observe_frame(*video);
+      sample_frame(FramePoint::leader_released, replica_.get_log().get_channel(), video->timestamp);
       fastest_time = video->timestamp;
     }
     outputs_.enqueue_releases(index, std::move(release));

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bitset>
 
+#include "base/core/frame_samples.h"
 #include "base/core/held_picture.h"
 #include "base/core/output_delay.h"
 #include "protocol/peer/live_salvage.h"
@@ -164,6 +165,7 @@ void OutputStreams::publish(LogIndex commit_index) {
   for (; !uncommitted_.empty() && uncommitted_.front().first <= commit_index; uncommitted_.pop_front()) {
     const auto* video = std::get_if<VideoRelease>(&uncommitted_.front().second);
     if (video != nullptr && video->is_join_point) last_join_bundle_ = video->bundle;
+    if (video != nullptr) sample_frame(FramePoint::leader_committed, log_.get_channel(), video->timestamp);
     for (Subscription& subscription : subscriptions_) {
       if (subscription.is_live) send(subscription, uncommitted_.front().second);
     }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/core/frame_samples.h"
+
 namespace tracksplit {
 namespace {
 
@@ -42,6 +44,11 @@ void LeaseRunner::submit_work(Work work) {
   if (history_.add_input(work)) {
     if (!lane_.contains(work.position) && !work.unit.has_flag(unit_flags::decode_only))
       history_.add_result({.position = work.position});
+    if (key_.track == video_track && !work.unit.has_flag(unit_flags::decode_only) &&
+        is_sampled_frame(key_.channel, work.unit.timestamp)) {
+      record_frame_sample(FramePoint::processor_received, key_.channel, work.unit.timestamp);
+      sampled_frame_ = {work.position, work.unit.timestamp};
+    }
     return stage_->submit_annotated(work.position, std::move(work.unit), work.annotation);
   }
   if (!history_.is_input_confirmed()) return;
@@ -97,6 +104,8 @@ void LeaseRunner::handle_result(StageResult result) {
   }
   check_readiness();
   ++statistics_.result_count;
+  if (sampled_frame_ && sampled_frame_->first == result.position)
+    record_frame_sample(FramePoint::processor_finished, key_.channel, sampled_frame_->second);
   if (link_ != nullptr && history_.is_input_confirmed()) send_result(result);
   history_.add_result(std::move(result));
 }

@@ -70,6 +70,8 @@ class LeaseRunner final : private Stage::Listener {
   size_t probed_unit_count_ = 0;
   const Instant start_time_;
   std::optional<Instant> first_input_time_;
+  /// The latest one, since a result has no timestamp.
+  std::optional<std::pair<Position, SourceTime>> sampled_frame_;
   const uint32_t parameters_version_;
   const std::string stage_key_;
   const std::string channel_name_;
