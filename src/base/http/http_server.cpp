@@ -33,12 +33,13 @@ std::string_view format_current_date() {
 
 class HttpServer::Session {
  public:
-  Session(HttpServer& server, RequestId id, UniqueDescriptor socket)
+  Session(HttpServer& server, RequestId id, AcceptedSocket accepted)
       : server_(server),
         id_(id),
-        socket_(std::move(socket)),
-        timeout_timer_(server.loop_.create_timer([this] { check_timeout(); })) {
-    if (server.options_.tls != nullptr) tls_ = std::make_unique<TlsSession>(*server.options_.tls, "");
+        socket_(std::move(accepted.socket)),
+        tls_(std::move(accepted.tls)),
+        timeout_timer_(server.loop_.create_timer([this] { check_timeout(); })),
+        input_(accepted.input.as_text()) {
     ++*server.options_.connection_count;
     server.loop_.get_poller().add(socket_.get(), EPOLLIN, [this](uint32_t events) {
       (events & ~EPOLLOUT) == 0 || read_input() ? advance_state() : destroy_connection();
@@ -103,7 +104,11 @@ class HttpServer::Session {
 
   /// Returns false if the connection has ended.
   bool read_input() {
-    if (!receive_plaintext(socket_.get(), is_last_request_ ? nullptr : tls_.get(), input_)) return false;
+    try {
+      if (!receive_plaintext(socket_.get(), is_last_request_ ? nullptr : tls_.get(), input_)) return false;
+    } catch (const TlsError&) {
+      return false;
+    }
     // Input after the last request is discarded until the client closes, because closing first would send a
     // reset that can destroy the response.
     if (is_last_request_) input_.clear();
@@ -182,8 +187,16 @@ HttpServer::~HttpServer() = default;
 
 void HttpServer::add_connection(UniqueDescriptor socket) {
   if (*options_.connection_count >= options_.max_connection_count) return;
+  if (options_.tls == nullptr) return add_session({std::move(socket)});
+  loop_.accept_tls(std::move(socket), *options_.tls,
+                   lifetime_.guard_callback(std::bind_front(&HttpServer::add_session, this)));
+}
+
+void HttpServer::add_session(AcceptedSocket accepted) {
+  if (*options_.connection_count >= options_.max_connection_count) return;
   const RequestId id{++last_id_};
-  sessions_[id] = std::make_unique<Session>(*this, id, std::move(socket));
+  // The first request may have arrived with the end of the handshake.
+  (sessions_[id] = std::make_unique<Session>(*this, id, std::move(accepted)))->write_response();
 }
 
 AcceptedSocket HttpServer::release_connection(RequestId id) {

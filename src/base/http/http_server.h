@@ -3,6 +3,7 @@
 #include <deque>
 #include <unordered_map>
 
+#include "base/core/lifetime.h"
 #include "base/http/http_message.h"
 #include "base/net/accepted_socket.h"
 #include "base/net/event_loop.h"
@@ -49,6 +50,7 @@ class HttpServer {
  private:
   class Session;
 
+  void add_session(AcceptedSocket accepted);
   void write_responses();
 
   EventLoop& loop_;
@@ -61,6 +63,7 @@ class HttpServer {
   std::deque<RequestId> answered_ids_;
   std::unique_ptr<Timer> write_timer_;
   std::unique_ptr<Listener> listener_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tracksplit

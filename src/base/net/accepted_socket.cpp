@@ -24,14 +24,10 @@ bool receive_plaintext(int socket, TlsSession* tls, std::string& plaintext) {
     plaintext.append(reinterpret_cast<const char*>(received.data()), size);
     return true;
   }
-  try {
-    std::array<uint8_t, 2 * TlsSession::max_record_size> decrypted;
-    plaintext.append(reinterpret_cast<const char*>(decrypted.data()),
-                     tls->decrypt(std::span(received).first(size), decrypted));
-    return true;
-  } catch (const TlsError&) {
-    return false;
-  }
+  std::array<uint8_t, 2 * TlsSession::max_record_size> decrypted;
+  plaintext.append(reinterpret_cast<const char*>(decrypted.data()),
+                   tls->decrypt(std::span(received).first(size), decrypted));
+  return true;
 }
 
 }  // namespace tracksplit

@@ -23,6 +23,7 @@ size_t decrypt_socket_input(int socket, TlsSession& tls, std::span<const uint8_t
 
 /// Reads once from `socket`, through `tls` unless that is null, and appends to `plaintext`. Returns false if
 /// the connection has ended or failed. It ignores a close_notify, after which an HTTP client may still read.
+/// Throws TlsError.
 bool receive_plaintext(int socket, TlsSession* tls, std::string& plaintext);
 
 }  // namespace tracksplit

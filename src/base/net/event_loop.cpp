@@ -14,6 +14,7 @@
 #include "base/net/batch_pacer.h"
 #include "base/net/handshake_pool.h"
 #include "base/net/loop_meter.h"
+#include "base/net/monotonic_clock.h"
 #include "base/net/signal_router.h"
 #include "base/net/tcp_connection.h"
 #include "base/net/tcp_listener.h"
@@ -37,12 +38,19 @@ constexpr Duration probe_duration = default_timing.get_stall_timeout();
 /// Less per connection would starve the input by itself.
 constexpr size_t min_read_limit = 128 * 1024;
 
-Instant read_clock() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
-
 Duration read_thread_cpu_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
+}
+
+/// Returns a JSON member with a leading comma, or nothing without TLS.
+std::string format_handshake_counts(std::string_view name, const TlsContext* tls) {
+  if (tls == nullptr) return "";
+  const HandshakeCounts& counts = tls->get_handshake_pool().get_counts();
+  return fmt::format(R"(,"{}":{{"full_count":{},"resumed_count":{},"refused_count":{},"skipped_count":{}}})",
+                     name, counts.full_count.load(), counts.resumed_count.load(), counts.refused_count.load(),
+                     counts.skipped_count.load());
 }
 
 std::mt19937_64 create_random_generator() {
@@ -56,14 +64,18 @@ std::mt19937_64 create_random_generator() {
 struct EventLoop::Impl {
   Impl(EventLoop& loop, const EventLoopOptions& loop_options)
       : options(loop_options),
-        tcp{loop, poller, Resolver(tasks), LingeringSockets(loop, poller, options.linger_timeout),
+        tcp{loop,
+            poller,
+            tasks,
+            Resolver(tasks),
+            LingeringSockets(loop, poller, options.linger_timeout),
             ForkJoinPool(options.write_thread_count, options.priority)} {
     poller.add(tasks->get_descriptor(), EPOLLIN, [this](uint32_t) { tasks->run_tasks(); });
     tcp.on_read = [this] { update_time_after_pause(); };
   }
 
   void run_iteration() {
-    Instant idle_start = read_clock();
+    Instant idle_start = read_monotonic_clock();
     record_busy_time(idle_start);
     Instant wake_time = idle_start + options.max_wait_time;
     if (const auto deadline = timers.get_next_deadline()) wake_time = std::min(wake_time, *deadline);
@@ -98,41 +110,43 @@ struct EventLoop::Impl {
   }
 
   void check_overrun() {
-    if (!on_overrun || read_clock() < overrun_time) return;
-    if (read_clock() - overrun_time > min_pause) meter.add_pause();
+    if (!on_overrun || read_monotonic_clock() < overrun_time) return;
+    if (read_monotonic_clock() - overrun_time > min_pause) meter.add_pause();
     overrun_end_time = observed_time + max_busy_time;
     on_overrun();
     tcp.flush_connections();
-    overrun_time = read_clock() + max_busy_time;
+    overrun_time = read_monotonic_clock() + max_busy_time;
   }
 
   std::unique_ptr<Listener> listen(const std::string& address, AcceptHandler on_accept,
                                    const TlsContext* tls) {
     const auto budget = std::make_shared<AssemblyBudget>(options.max_incomplete_size);
-    const auto adopt = std::make_shared<HandshakePool::Handler>(
+    const auto adopt = std::make_shared<AcceptedSocketHandler>(
         [this, on_accept = std::move(on_accept), budget](AcceptedSocket accepted) {
           on_accept(std::make_unique<TcpConnection>(tcp, std::move(accepted), budget));
         });
     return std::make_unique<TcpListener>(
         tcp.runtime, poller, address, [this, tls, adopt](UniqueDescriptor socket) {
           if (tls == nullptr) return (*adopt)({std::move(socket)});
-          if (tls == options.client_port_tls.get() && options.handshake_thread_count != 0)
-            return handshakes.start_handshake(std::move(socket), *tls, bind_to_loop(adopt));
-          (*adopt)({std::move(socket), std::make_unique<TlsSession>(*tls, "")});
+          accept_tls(std::move(socket), *tls, [weak_adopt = std::weak_ptr(adopt)](AcceptedSocket accepted) {
+            if (const auto handler = weak_adopt.lock()) (*handler)(std::move(accepted));
+          });
         });
   }
 
-  /// Returns a handler for any thread, which runs `handler` on this loop if it still exists.
-  HandshakePool::Handler bind_to_loop(const std::weak_ptr<HandshakePool::Handler>& handler) const {
-    return [queue = tasks, handler](AcceptedSocket accepted) {
-      queue->post([handler, shared = std::make_shared<AcceptedSocket>(std::move(accepted))] {
-        if (const auto locked = handler.lock()) (*locked)(std::move(*shared));
-      });
-    };
+  void accept_tls(UniqueDescriptor socket, const TlsContext& tls,
+                  AcceptedSocketHandler on_established) const {
+    tls.get_handshake_pool().start_handshake(std::make_shared<Handshake>(
+        std::move(socket), "",
+        [queue = tasks,
+         on_established = std::move(on_established)](const std::shared_ptr<Handshake>& handshake) {
+          if (handshake->get_failure_reason().empty())
+            queue->post([on_established, handshake] { on_established(handshake->take_connection()); });
+        }));
   }
 
   void advance_clocks(Duration planned_wait) {
-    now = last_read_time = read_clock();
+    now = last_read_time = read_monotonic_clock();
     const Instant previous = std::exchange(iteration_start, now);
     if (now - std::max(previous, overrun_time) > planned_wait + min_pause) meter.add_pause();
     observed_time += std::min(now - previous, planned_wait + stall_threshold);
@@ -141,7 +155,7 @@ struct EventLoop::Impl {
   /// Input may have arrived during a pause within this iteration. A delay that counted from the iteration's
   /// start would be too short by that pause.
   void update_time_after_pause() {
-    const Instant previous = std::exchange(last_read_time, read_clock());
+    const Instant previous = std::exchange(last_read_time, read_monotonic_clock());
     if (last_read_time - previous > min_pause) now = last_read_time;
   }
 
@@ -164,7 +178,6 @@ struct EventLoop::Impl {
   TimerQueue timers;
   std::shared_ptr<TaskQueue> tasks = std::make_shared<TaskQueue>();
   TcpContext tcp;
-  HandshakePool handshakes{options.client_port_tls != nullptr ? options.handshake_thread_count : 0};
   std::optional<SignalRouter> signals;
   std::mt19937_64 random_generator = create_random_generator();
 
@@ -178,7 +191,7 @@ struct EventLoop::Impl {
 
   bool is_running = false;
   std::atomic<bool> is_stopping = false;
-  Instant now = read_clock();
+  Instant now = read_monotonic_clock();
   Instant iteration_start = now;
   Instant last_read_time = now;
   Instant observed_time = now;
@@ -218,13 +231,19 @@ std::unique_ptr<Connection> EventLoop::adopt_socket(AcceptedSocket accepted) {
   return std::make_unique<TcpConnection>(impl_->tcp, std::move(accepted), nullptr);
 }
 
+void EventLoop::accept_tls(UniqueDescriptor socket, const TlsContext& tls,
+                           AcceptedSocketHandler on_established) {
+  impl_->accept_tls(std::move(socket), tls, std::move(on_established));
+}
+
 Instant EventLoop::now() const {
   if (!impl_->is_running) impl_->advance_clocks({});
   return impl_->now;
 }
 
 ClockSample EventLoop::read_clocks() const {
-  return {read_clock(), std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch())};
+  return {read_monotonic_clock(),
+          std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch())};
 }
 
 Instant EventLoop::get_observed_time() const {
@@ -253,9 +272,11 @@ bool EventLoop::is_overrunning() const {
 std::string EventLoop::get_process_status() const {
   const ProcessUsage usage = read_process_usage(getpid());
   return fmt::format(
-      R"({{"cpu_us":{},"rss_bytes":{},"peak_rss_bytes":{},"descriptor_count":{},"unix_time_us":{}}})",
+      R"({{"cpu_us":{},"rss_bytes":{},"peak_rss_bytes":{},"descriptor_count":{},"unix_time_us":{}{}{}}})",
       usage.cpu_time.count(), usage.rss_bytes, usage.peak_rss_bytes, usage.descriptor_count,
-      std::chrono::system_clock::now().time_since_epoch() / 1us);
+      std::chrono::system_clock::now().time_since_epoch() / 1us,
+      format_handshake_counts("peer_handshakes", impl_->options.tls.get()),
+      format_handshake_counts("client_handshakes", impl_->options.client_port_tls.get()));
 }
 
 std::unique_ptr<Connection> EventLoop::connect(const std::string& address) {

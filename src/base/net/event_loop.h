@@ -7,6 +7,7 @@ namespace tracksplit {
 
 class Poller;
 class TlsContext;
+class UniqueDescriptor;
 struct AcceptedSocket;
 
 struct EventLoopOptions {
@@ -23,8 +24,8 @@ struct EventLoopOptions {
   bool is_polling = false;
   /// The threads, this loop's included, that share an iteration's writes when there are hundreds of them.
   size_t write_thread_count = 1;
-  /// The threads that perform the TLS handshakes of listen_for_clients. With zero, this loop does.
-  size_t handshake_thread_count = 0;
+  /// The thread count with which `client_port_tls` is to be created.
+  size_t handshake_thread_count = 1;
   /// Between two events, a background loop yields its core to the foreground loops of the process.
   CorePriority priority = CorePriority::none;
   /// A pause inside a wait looks like idle time until the wait is overdue, so waits are kept short.
@@ -44,6 +45,8 @@ struct EventLoopOptions {
 /// The loop must outlive its connections, listeners and timers.
 class EventLoop final : public Runtime {
  public:
+  using AcceptedSocketHandler = std::function<void(AcceptedSocket)>;
+
   explicit EventLoop(const EventLoopOptions& options = {});
   ~EventLoop() override;
 
@@ -57,6 +60,9 @@ class EventLoop final : public Runtime {
   Poller& get_poller();
   const EventLoopOptions& get_options() const;
   std::unique_ptr<Connection> adopt_socket(AcceptedSocket accepted);
+  /// Passes `socket` to the handshake pool of `tls`, which closes it unless the handshake succeeds.
+  /// `on_established` runs on this loop, but any thread may destroy it, so it should own nothing.
+  void accept_tls(UniqueDescriptor socket, const TlsContext& tls, AcceptedSocketHandler on_established);
 
   /// Outside run(), both clocks are read at the time of the call.
   Instant now() const override;

@@ -1,85 +1,47 @@
 #include "base/net/handshake_pool.h"
 
-#include <map>
+#include <poll.h>
 
-#include "base/core/timing.h"
-#include "base/net/loop_thread.h"
-#include "base/net/poller.h"
+#include <algorithm>
+
+#include "base/net/handshake_worker.h"
 
 namespace tracksplit {
-namespace {
 
-constexpr Duration handshake_timeout = default_timing.close_timeout;
-/// For all threads together, so that silent connections cannot use up the descriptors.
-constexpr size_t max_handshake_count = 8192;
+Handshake::Handshake(UniqueDescriptor socket, std::string dialed_address, Handler on_finished)
+    : connection_{std::move(socket)},
+      dialed_address_(std::move(dialed_address)),
+      on_finished_(std::move(on_finished)) {}
 
-}  // namespace
+// This tells the peer at once, and wakes the worker.
+void Handshake::cancel() const { shutdown(connection_.socket.get(), SHUT_RDWR); }
 
-class HandshakePool::Worker {
- public:
-  explicit Worker(size_t max_count) : max_count_(max_count) {}
-
-  /// The only method for other threads.
-  void post_handshake(UniqueDescriptor socket, const TlsContext& tls, Handler on_established) {
-    auto handshake = std::make_shared<Handshake>(Handshake{{std::move(socket)}, std::move(on_established)});
-    loop_.post(
-        [this, &tls, handshake = std::move(handshake)] { start_handshake(std::move(*handshake), tls); });
-  }
-
- private:
-  struct Handshake {
-    AcceptedSocket connection;
-    Handler on_established;
-    std::unique_ptr<Timer> timer;
-  };
-
-  void start_handshake(Handshake handshake, const TlsContext& tls) {
-    if (handshakes_.size() >= max_count_) return;
-    const int socket = handshake.connection.socket.get();
-    handshake.connection.tls = std::make_unique<TlsSession>(tls, "");
-    handshake.timer = loop_.create_timer([this, socket] { take_handshake(socket); });
-    handshake.timer->start_at(loop_.now() + handshake_timeout);
-    handshakes_.emplace(socket, std::move(handshake));
-    loop_.get_poller().add(socket, EPOLLIN, [this, socket](uint32_t) { advance_handshake(socket); });
-  }
-
-  Handshake take_handshake(int socket) {
-    loop_.get_poller().remove(socket);
-    return std::move(handshakes_.extract(socket).mapped());
-  }
-
-  void advance_handshake(int socket) {
-    TlsSession& tls = *handshakes_.at(socket).connection.tls;
-    std::string input;
-    const bool is_open = receive_plaintext(socket, &tls, input);
-    // After a failure, this sends the alert.
-    if (send_queue(socket, tls.get_output()) != 0 || !is_open) {
-      take_handshake(socket);
-    } else if (!tls.is_established()) {
-      loop_.get_poller().set_events(socket, EPOLLIN | (tls.get_output().empty() ? 0U : EPOLLOUT));
-    } else {
-      Handshake handshake = take_handshake(socket);
-      handshake.connection.input = Bytes::copy_from(input);
-      handshake.on_established(std::move(handshake.connection));
-    }
-  }
-
-  const size_t max_count_;
-  EventLoop loop_{LoopThread::get_loop_options()};
-  std::map<int, Handshake> handshakes_;
-  LoopThread thread_{loop_, "handshake"};
-};
-
-HandshakePool::HandshakePool(size_t thread_count) {
-  while (workers_.size() < thread_count)
-    workers_.push_back(std::make_unique<Worker>(max_handshake_count / thread_count));
+Instant Handshake::get_last_progress_time(Instant now) const {
+  pollfd entry{.fd = connection_.socket.get(), .events = POLLIN};
+  return poll(&entry, 1, 0) > 0 ? now : std::min(last_progress_time_.load(), now);
 }
+
+HandshakePool::HandshakePool(const TlsContext& tls, size_t max_thread_count)
+    : tls_(tls), max_thread_count_(max_thread_count) {}
 
 HandshakePool::~HandshakePool() = default;
 
-void HandshakePool::start_handshake(UniqueDescriptor socket, const TlsContext& tls, Handler on_established) {
-  workers_[handshake_count_++ % workers_.size()]->post_handshake(std::move(socket), tls,
-                                                                 std::move(on_established));
+void HandshakePool::start_handshake(std::shared_ptr<Handshake> handshake) {
+  const std::lock_guard lock(mutex_);
+  const auto least_loaded = std::ranges::min_element(workers_, {}, &HandshakeWorker::get_load);
+  HandshakeWorker* worker = least_loaded == workers_.end() ? nullptr : least_loaded->get();
+  // A node that only has a few peers at a time keeps one thread.
+  constexpr size_t min_load_for_new_thread = 4;
+  if (worker == nullptr ||
+      (worker->get_load() >= min_load_for_new_thread && workers_.size() < max_thread_count_)) {
+    try {
+      worker = workers_.emplace_back(std::make_unique<HandshakeWorker>(tls_, workers_.size(), counts_)).get();
+    } catch (const std::system_error& error) {
+      // At the limit of descriptors or threads.
+      if (worker == nullptr) return HandshakeWorker::report_result(handshake, error.what());
+    }
+  }
+  worker->post_handshake(std::move(handshake));
 }
 
 }  // namespace tracksplit

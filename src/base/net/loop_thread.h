@@ -17,12 +17,16 @@ class LoopThread {
     return {.priority = CorePriority::background, .max_wait_time = 10s};
   }
 
+  static void lower_thread_priority() {
+    // On Linux this affects the calling thread alone.
+    setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + nice_increment);
+  }
+
   /// `name` is a literal of at most 15 characters.
   LoopThread(EventLoop& loop, const char* name)
       : thread_([&loop, name](const std::stop_token& token) {
           pthread_setname_np(pthread_self(), name);
-          // On Linux this affects the calling thread alone.
-          setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + nice_increment);
+          lower_thread_priority();
           const std::stop_callback on_stop(token, [&loop] { loop.stop(); });
           loop.run();
         }) {}

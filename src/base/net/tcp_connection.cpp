@@ -42,22 +42,16 @@ void TcpContext::flush_connections() {
 
 TcpConnection::TcpConnection(TcpContext& context, AcceptedSocket accepted,
                              std::shared_ptr<AssemblyBudget> budget)
-    : context_(context),
-      tls_(std::move(accepted.tls)),
-      state_(State::open),
-      last_receive_time_(context.runtime.now()) {
+    : context_(context) {
   if (budget != nullptr)
     incomplete_message_.emplace(std::move(budget), [this] { drop_incomplete_message(); });
-  if (tls_ != nullptr) apply_close_notify(accepted.socket.get(), *tls_);
-  attach_socket(std::move(accepted.socket));
-  if (accepted.input.empty()) return;
-  splitter_.add_input(std::move(accepted.input));
-  defer_task([this] { deliver_frames(); });
+  adopt_socket(std::move(accepted));
 }
 
 TcpConnection::TcpConnection(TcpContext& context, const std::string& address, const TlsContext* tls)
-    : context_(context), last_receive_time_(context.runtime.now()) {
-  if (tls != nullptr) tls_ = std::make_unique<TlsSession>(*tls, address);
+    : context_(context), last_receive_time_(context.runtime.now()), attempt_(std::make_unique<Attempt>()) {
+  attempt_->address = address;
+  attempt_->tls = tls;
   try {
     if (const auto numeric_address = parse_numeric_address(address)) {
       attach_socket(start_connect(*numeric_address));
@@ -72,13 +66,12 @@ TcpConnection::TcpConnection(TcpContext& context, const std::string& address, co
 void TcpConnection::start_lookup(const std::string& address) {
   const auto try_connect = [this](std::vector<SocketAddress> addresses) {
     if (addresses.empty()) return false;
-    lookup_lifetime_.reset();
-    untried_addresses_ = std::move(addresses);
+    attempt_->lookup_lifetime.reset();
+    attempt_->untried_addresses = std::move(addresses);
     connect_to_next_address();
     return true;
   };
-  lookup_lifetime_ = std::make_unique<Lifetime>();
-  context_.resolver.resolve_address(address, lookup_lifetime_->get_token(),
+  context_.resolver.resolve_address(address, attempt_->lookup_lifetime.emplace().get_token(),
                                     [this, address, try_connect](const Resolver::Result& result) {
                                       deferred_task_.reset();
                                       const auto* reason = std::get_if<std::string>(&result);
@@ -93,7 +86,42 @@ void TcpConnection::start_lookup(const std::string& address) {
   deferred_task_->start_at(context_.runtime.now() + max_lookup_time);
 }
 
+void TcpConnection::start_handshake() {
+  state_ = State::handshaking;
+  context_.poller.remove(socket_.get());
+  attempt_->handshake = std::make_shared<Handshake>(
+      std::move(socket_), attempt_->address,
+      [tasks = context_.tasks, finish = attempt_->lifetime.guard_callback([this] { finish_handshake(); })](
+          const std::shared_ptr<Handshake>&) { tasks->post(finish); });
+  attempt_->tls->get_handshake_pool().start_handshake(attempt_->handshake);
+}
+
+void TcpConnection::finish_handshake() {
+  const std::shared_ptr<Handshake> handshake = std::move(attempt_->handshake);
+  attempt_.reset();
+  if (!handshake->get_failure_reason().empty()) return close_and_notify(handshake->get_failure_reason());
+  adopt_socket(handshake->take_connection());
+}
+
+void TcpConnection::adopt_socket(AcceptedSocket accepted) {
+  state_ = State::open;
+  last_receive_time_ = context_.runtime.now();
+  tls_ = std::move(accepted.tls);
+  if (tls_ != nullptr) apply_close_notify(accepted.socket.get(), *tls_);
+  attach_socket(std::move(accepted.socket));
+  update_events();
+  if (!output_.empty() || (tls_ != nullptr && !tls_->get_output().empty())) schedule_flush();
+  if (accepted.input.empty()) return;
+  splitter_.add_input(std::move(accepted.input));
+  defer_task([this] { deliver_frames(); });
+}
+
 TcpConnection::~TcpConnection() { close_transport(); }
+
+Instant TcpConnection::get_last_progress_time() const {
+  if (state_ != State::handshaking) return last_receive_time_;
+  return attempt_->handshake->get_last_progress_time(context_.runtime.now());
+}
 
 void TcpConnection::send_shared(const SharedFramesPointer& frames) {
   if (state_ != State::open || is_write_blocked_ || !output_.empty() || find_shared_write() != nullptr)
@@ -120,7 +148,7 @@ void TcpConnection::delay_acknowledgements() { is_delaying_acknowledgements_ = t
 
 void TcpConnection::schedule_flush() {
   if (state_ == State::closed) return output_.consume(output_.size());
-  if (dirty_index_ != not_dirty || is_write_blocked_ || state_ == State::connecting) return;
+  if (dirty_index_ != not_dirty || is_write_blocked_ || state_ != State::open) return;
   dirty_index_ = context_.dirty_connections.size();
   context_.dirty_connections.push_back(this);
 }
@@ -130,7 +158,10 @@ void TcpConnection::close_transport() {
   if (dirty_index_ != not_dirty) context_.dirty_connections[std::exchange(dirty_index_, not_dirty)] = nullptr;
   if (SharedWriteBatch::Write* write = find_shared_write()) requeue_shared_write(*write);
   deferred_task_.reset();
-  lookup_lifetime_.reset();
+  if (attempt_ != nullptr && attempt_->handshake != nullptr) attempt_->handshake->cancel();
+  // Output that was meant to be encrypted must not linger as plaintext.
+  if (attempt_ != nullptr && attempt_->tls != nullptr) output_.consume(output_.size());
+  attempt_.reset();
   if (incomplete_message_) incomplete_message_->resize(0);
   if (socket_.is_open()) {
     context_.poller.remove(socket_.get());
@@ -164,12 +195,12 @@ void TcpConnection::requeue_shared_write(SharedWriteBatch::Write& write) {
 
 void TcpConnection::connect_to_next_address() {
   for (;;) {
-    const SocketAddress address = untried_addresses_.front();
-    untried_addresses_.erase(untried_addresses_.begin());
+    const SocketAddress address = attempt_->untried_addresses.front();
+    attempt_->untried_addresses.erase(attempt_->untried_addresses.begin());
     try {
       return attach_socket(start_connect(address));
     } catch (const std::system_error& error) {
-      if (untried_addresses_.empty()) return close_and_notify(error.what());
+      if (attempt_->untried_addresses.empty()) return close_and_notify(error.what());
     }
   }
 }
@@ -198,7 +229,7 @@ void TcpConnection::defer_task(std::function<void()> task) {
 
 void TcpConnection::handle_events(uint32_t events) {
   const bool has_failed = (events & (EPOLLERR | EPOLLHUP)) != 0;
-  if (has_failed && state_ == State::connecting && !untried_addresses_.empty()) {
+  if (has_failed && state_ == State::connecting && !attempt_->untried_addresses.empty()) {
     context_.poller.remove(socket_.get());
     socket_ = {};
     return connect_to_next_address();
@@ -211,8 +242,12 @@ void TcpConnection::handle_events(uint32_t events) {
     return fail_operation(state_ == State::connecting ? "connect" : "connection",
                           error != 0 ? error : ECONNRESET);
   }
-  if ((events & EPOLLOUT) != 0) {
+  if (state_ == State::connecting) {
+    if (attempt_->tls != nullptr) return start_handshake();
+    attempt_.reset();
     state_ = State::open;
+  }
+  if ((events & EPOLLOUT) != 0) {
     is_write_blocked_ = false;
     schedule_flush();
   }
@@ -250,9 +285,7 @@ void TcpConnection::read_input() {
     }
     total_size += size;
     context_.on_read();
-    // Bytes of an unfinished handshake do not update the receive time, so the owner's idle timeout also
-    // limits the handshake.
-    if (tls_ == nullptr || tls_->is_established()) last_receive_time_ = context_.runtime.now();
+    last_receive_time_ = context_.runtime.now();
     if (!deliver_frames()) return;
     if (incomplete_message_) incomplete_message_->resize(splitter_.get_incomplete_size());
   }

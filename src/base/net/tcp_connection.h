@@ -4,6 +4,7 @@
 #include "base/net/assembly_budget.h"
 #include "base/net/fork_join_pool.h"
 #include "base/net/framed_connection.h"
+#include "base/net/handshake_pool.h"
 #include "base/net/lingering_sockets.h"
 #include "base/net/resolver.h"
 #include "base/net/shared_write_batch.h"
@@ -16,6 +17,7 @@ class TcpConnection;
 struct TcpContext {
   Runtime& runtime;
   Poller& poller;
+  std::shared_ptr<TaskQueue> tasks;
   Resolver resolver;
   LingeringSockets lingering_sockets;
   ForkJoinPool write_threads;
@@ -54,13 +56,15 @@ class TcpConnection final : public FramedConnection {
     tracksplit::set_min_retransmission_timeout(socket_.get(), timeout);
   }
   Instant get_last_receive_time() const override { return last_receive_time_; }
+  ConnectionPhase get_phase() const override { return state_; }
+  Instant get_last_progress_time() const override;
   CertificateNames get_certificate_names() const override {
     return tls_ ? tls_->get_certificate_names() : CertificateNames{};
   }
 
  private:
   friend TcpContext;
-  enum class State : uint8_t { connecting, open, closed };
+  using State = ConnectionPhase;
   static constexpr size_t not_dirty = SIZE_MAX;
 
   void schedule_flush() override;
@@ -72,6 +76,10 @@ class TcpConnection final : public FramedConnection {
   void requeue_shared_write(SharedWriteBatch::Write& write);
   void start_lookup(const std::string& address);
   void connect_to_next_address();
+  void start_handshake();
+  void finish_handshake();
+  /// Opens this connection on a socket that is ready for frames.
+  void adopt_socket(AcceptedSocket accepted);
   void drop_incomplete_message();
   void attach_socket(UniqueDescriptor socket);
   /// Runs `task` from the loop unless the connection closes first; it replaces an earlier task.
@@ -99,9 +107,17 @@ class TcpConnection final : public FramedConnection {
   size_t dirty_index_ = not_dirty;
   Instant last_receive_time_;
   std::unique_ptr<Timer> deferred_task_;
-  /// Resetting it cancels the lookup of a host name.
-  std::unique_ptr<Lifetime> lookup_lifetime_;
-  std::vector<SocketAddress> untried_addresses_;
+  /// A dialed connection has this until it opens or closes. Resetting it cancels its callbacks.
+  struct Attempt {
+    std::string address;
+    const TlsContext* tls;
+    std::vector<SocketAddress> untried_addresses;
+    /// Owns the socket in the phase `handshaking`.
+    std::shared_ptr<Handshake> handshake;
+    std::optional<Lifetime> lookup_lifetime;
+    Lifetime lifetime;
+  };
+  std::unique_ptr<Attempt> attempt_;
   /// Accepted connections only.
   std::optional<AssemblyBudget::Reservation> incomplete_message_;
 };

@@ -11,9 +11,15 @@
 
 #include "base/core/check.h"
 #include "base/core/host_port.h"
+#include "base/core/usable_cores.h"
+#include "base/net/handshake_pool.h"
+#include "base/net/tls_session_cache.h"
 
 namespace tracksplit {
 namespace {
+
+constexpr uint32_t default_max_thread_count = 4;
+constexpr long max_server_session_count = 4096;
 
 std::string take_error_reason() {
   const unsigned long code = ERR_get_error();
@@ -55,6 +61,34 @@ void require_host(SSL* handle, const std::string& address) {
   SSL_set_tlsext_host_name(handle, host.c_str());
 }
 
+void configure_resumption(SSL_CTX* handle, TlsUsage usage) {
+  SSL_CTX_set_num_tickets(handle, 1);
+  SSL_CTX_set_timeout(handle, tls_resumption_lifetime.count());
+  if (usage != TlsUsage::peer) {
+    SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
+    return;
+  }
+  // A peer's ticket only names a session in this cache. A self-contained one would hold the client's
+  // certificate, and decoding that is the largest cost of a handshake.
+  SSL_CTX_set_options(handle, SSL_OP_NO_TICKET);
+  SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_SERVER);
+  SSL_CTX_sess_set_cache_size(handle, max_server_session_count);
+  constexpr std::array<uint8_t, 4> context_id{'p', 'e', 'e', 'r'};
+  SSL_CTX_set_session_id_context(handle, context_id.data(), context_id.size());
+  // A new ticket would extend the lifetime without a new check of the client's certificate.
+  SSL_CTX_set_info_callback(handle, [](const SSL* connection, int, int) {
+    if (SSL_session_reused(connection) == 1) SSL_set_num_tickets(const_cast<SSL*>(connection), 0);
+  });
+}
+
+/// The keys are random, and never leave the process.
+void share_ticket_keys(SSL_CTX* source, SSL_CTX* destination) {
+  std::array<uint8_t, 80> keys{};
+  TRACKSPLIT_CHECK(SSL_CTX_get_tlsext_ticket_keys(source, keys.data(), keys.size()) == 1);
+  TRACKSPLIT_CHECK(SSL_CTX_set_tlsext_ticket_keys(destination, keys.data(), keys.size()) == 1);
+  OPENSSL_cleanse(keys.data(), keys.size());
+}
+
 std::string get_common_name(const X509* certificate) {
   std::array<char, ub_common_name + 1> name{};
   if (certificate != nullptr)
@@ -92,6 +126,20 @@ struct TlsTransport {
     return 1;
   }
 
+  /// Runs for each certificate of the peer's chain. A resumed handshake checks none, so a session is
+  /// resumable only if all of them outlast it.
+  static int check_resumability(int is_valid, X509_STORE_CTX* store) {
+    auto* handle = static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
+    // The margin covers the rest of this handshake.
+    std::time_t end_time = std::time(nullptr) + (tls_resumption_lifetime + std::chrono::minutes(1)).count();
+    const X509* certificate = X509_STORE_CTX_get_current_cert(store);
+    if (is_valid != 1 || X509_cmp_time(X509_get0_notAfter(certificate), &end_time) <= 0) {
+      SSL_set_num_tickets(handle, 0);
+      get_session(SSL_get_rbio(handle)).pending_ticket_.reset();
+    }
+    return is_valid;
+  }
+
   static BIO* create(TlsSession& session) {
     static BIO_METHOD* const method = [] {
       BIO_METHOD* result = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "tracksplit");
@@ -114,7 +162,10 @@ TlsError::TlsError(const std::string& operation)
 
 TlsContext::TlsContext(TlsUsage usage, const TlsFiles& files, size_t thread_count,
                        const std::filesystem::path& cipher_module)
-    : usage_(usage) {
+    : usage_(usage),
+      session_cache_(std::make_shared<TlsSessionCache>()),
+      handshake_pool_(std::make_unique<HandshakePool>(
+          *this, std::max<size_t>(thread_count, std::min(count_usable_cores(), default_max_thread_count)))) {
   // Other TlsContexts of this process share the library contexts, and with them the module.
   const char* properties = cipher_module.empty() ? "provider!=tracksplit" : "?provider=tracksplit";
   do {
@@ -122,14 +173,11 @@ TlsContext::TlsContext(TlsUsage usage, const TlsFiles& files, size_t thread_coun
     if (!cipher_module.empty()) load_provider(library, cipher_module);
     handles_.emplace_back(SSL_CTX_new_ex(library, properties, TLS_method()), SSL_CTX_free);
     configure_handle(handles_.back().get(), files);
+    share_ticket_keys(handles_.front().get(), handles_.back().get());
   } while (handles_.size() < thread_count);
 }
 
-SSL_CTX* TlsContext::get_handle() const {
-  static std::atomic<size_t> thread_count = 0;
-  thread_local const size_t thread_index = thread_count++;
-  return handles_[thread_index % handles_.size()].get();
-}
+TlsContext::~TlsContext() = default;
 
 void TlsContext::configure_handle(SSL_CTX* handle, const TlsFiles& files) const {
   if (handle == nullptr) throw TlsError("cannot initialize TLS");
@@ -138,7 +186,9 @@ void TlsContext::configure_handle(SSL_CTX* handle, const TlsFiles& files) const 
                            "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
   // P-384 makes a handshake ten times as long (journal/transport-security.md).
   SSL_CTX_set1_groups_list(handle, "X25519:P-256:P-384");
-  SSL_CTX_set_num_tickets(handle, 0);
+  // Otherwise each handshake of a peer verifies its own certificate, and sends the authority's as well.
+  SSL_CTX_set_mode(handle, SSL_MODE_NO_AUTO_CHAIN);
+  configure_resumption(handle, usage_);
   // An idle viewer then holds no record buffers.
   if (usage_ != TlsUsage::peer) SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS);
   if (usage_ != TlsUsage::client) {
@@ -154,7 +204,8 @@ void TlsContext::configure_handle(SSL_CTX* handle, const TlsFiles& files) const 
     }
   }
   if (usage_ == TlsUsage::server) return;
-  SSL_CTX_set_verify(handle, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_verify(handle, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
+                     TlsTransport::check_resumability);
   if (usage_ == TlsUsage::pinned_client) {
     const auto is_pinned = [](X509_STORE_CTX* store, void* pinned) -> int {
       return X509_cmp(X509_STORE_CTX_get0_cert(store), static_cast<X509*>(pinned)) == 0 ? 1 : 0;
@@ -169,8 +220,8 @@ void TlsContext::configure_handle(SSL_CTX* handle, const TlsFiles& files) const 
   }
 }
 
-TlsSession::TlsSession(const TlsContext& context, const std::string& dialed_address)
-    : handle_(SSL_new(context.get_handle())) {
+TlsSession::TlsSession(const TlsContext& context, const std::string& dialed_address, size_t thread_index)
+    : handle_(SSL_new(context.get_handle(thread_index))) {
   TRACKSPLIT_CHECK(handle_ != nullptr);
   BIO* transport = TlsTransport::create(*this);
   SSL_set_bio(handle_, transport, transport);
@@ -179,12 +230,34 @@ TlsSession::TlsSession(const TlsContext& context, const std::string& dialed_addr
     return;
   }
   if (context.get_usage() == TlsUsage::client) require_host(handle_, dialed_address);
+  // A pinned client has no verified chain whose expiry could bound a session.
+  if (context.get_usage() != TlsUsage::pinned_client) {
+    pending_ticket_ = std::make_unique<PendingTicket>(
+        PendingTicket{context.session_cache_, dialed_address, std::time(nullptr)});
+    if (const auto session = context.session_cache_->find_session(dialed_address))
+      SSL_set_session(handle_, session.get());
+  }
   SSL_connect(handle_);
 }
 
-TlsSession::~TlsSession() { SSL_free(handle_); }
+TlsSession::~TlsSession() {
+  // Without this, OpenSSL removes the session from the server's cache. Frames show any truncation.
+  SSL_set_shutdown(handle_, SSL_SENT_SHUTDOWN);
+  SSL_free(handle_);
+}
+
+void TlsSession::store_session() {
+  if (!is_resumed()) {
+    if (SSL_SESSION_has_ticket(SSL_get0_session(handle_)) != 1) return;
+    pending_ticket_->cache->add_session(pending_ticket_->address, SSL_get0_session(handle_),
+                                        pending_ticket_->start_time);
+  }
+  pending_ticket_.reset();
+}
 
 bool TlsSession::is_established() const { return SSL_is_init_finished(handle_) == 1; }
+
+bool TlsSession::is_resumed() const { return SSL_session_reused(handle_) == 1; }
 
 bool TlsSession::has_received_close_notify() const {
   return (SSL_get_shutdown(handle_) & SSL_RECEIVED_SHUTDOWN) != 0;
@@ -209,7 +282,10 @@ size_t TlsSession::decrypt(std::span<const uint8_t> ciphertext, std::span<uint8_
   }
   input_ = {};
   const int error = SSL_get_error(handle_, 0);
-  if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_ZERO_RETURN) return total_size;
+  if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_ZERO_RETURN) {
+    if (pending_ticket_ != nullptr && is_established()) store_session();
+    return total_size;
+  }
   const long verify_result = SSL_get_verify_result(handle_);
   throw TlsError(verify_result == X509_V_OK
                      ? "TLS failed"

@@ -14,6 +14,9 @@ struct ssl_st;
 
 namespace tracksplit {
 
+class HandshakePool;
+class TlsSessionCache;
+
 class TlsError : public std::runtime_error {
  public:
   /// Appends the reason from this thread's OpenSSL error queue, and clears the queue.
@@ -39,24 +42,32 @@ enum class TlsUsage : uint8_t {
   pinned_client,
 };
 
-/// TLS 1.3 settings, shared by any number of sessions and threads.
+/// TLS 1.3 settings, resumable sessions and handshake threads, shared by any number of sessions and threads.
 class TlsContext {
  public:
-  /// `thread_count` threads can perform handshakes without contending for OpenSSL's locks. `cipher_module` is
-  /// an optional OpenSSL provider named "tracksplit", whose ciphers replace the built-in ones. Throws
-  /// TlsError that names the unusable file.
+  /// `thread_count` threads can perform handshakes without contending for OpenSSL's locks. A pool under load
+  /// has that many, and at least four if there are as many cores. `cipher_module` is an optional OpenSSL
+  /// provider named "tracksplit", whose ciphers replace the built-in ones. Throws TlsError that names the
+  /// unusable file.
   TlsContext(TlsUsage usage, const TlsFiles& files, size_t thread_count = 1,
              const std::filesystem::path& cipher_module = {});
+  ~TlsContext();
 
-  /// Returns the context of the calling thread.
-  ssl_ctx_st* get_handle() const;
+  ssl_ctx_st* get_handle(size_t thread_index = 0) const {
+    return handles_[thread_index % handles_.size()].get();
+  }
+  HandshakePool& get_handshake_pool() const { return *handshake_pool_; }
   TlsUsage get_usage() const { return usage_; }
 
  private:
+  friend class TlsSession;
+
   void configure_handle(ssl_ctx_st* handle, const TlsFiles& files) const;
 
   TlsUsage usage_;
   std::vector<std::shared_ptr<ssl_ctx_st>> handles_;
+  std::shared_ptr<TlsSessionCache> session_cache_;
+  std::unique_ptr<HandshakePool> handshake_pool_;
 };
 
 /// One side of a TLS connection. It performs no I/O: the caller sends get_output() and passes in what
@@ -67,12 +78,13 @@ class TlsSession {
   static constexpr size_t max_record_size = 16 * 1024;
 
   /// `dialed_address` is the server's "host:port", or empty on the accepting side.
-  TlsSession(const TlsContext& context, const std::string& dialed_address);
+  TlsSession(const TlsContext& context, const std::string& dialed_address, size_t thread_index = 0);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession();
 
   bool is_established() const;
+  bool is_resumed() const;
   bool has_received_close_notify() const;
   /// Appends a close_notify to get_output() if the peer has sent one. Nothing can be encrypted after that.
   void answer_close_notify();
@@ -90,7 +102,17 @@ class TlsSession {
  private:
   friend struct TlsTransport;
 
+  /// Stores this session in the cache once its ticket has arrived.
+  void store_session();
+
   ssl_st* handle_;
+  /// Set on the dialing side, from a full handshake until its session has been stored or found unsuitable.
+  struct PendingTicket {
+    std::shared_ptr<TlsSessionCache> cache;
+    std::string address;
+    std::time_t start_time;
+  };
+  std::unique_ptr<PendingTicket> pending_ticket_;
   std::span<const uint8_t> input_;
   ByteQueue output_;
   /// Set during encrypt_directly.

@@ -114,7 +114,7 @@ TEST_F(TlsTest, CloseNotifyClosesTheConnectionAfterItsInputAndIsAnswered) {
   std::string input;
   for (const Bytes& slice : frames.get_slices()) input += slice.as_text();
 
-  for (const size_t thread_count : {0, 1}) {
+  for (const size_t thread_count : {1, 2}) {
     EventLoop loop(
         {.handshake_thread_count = thread_count, .client_port_tls = make_context(TlsUsage::server, files_)});
     std::unique_ptr<Connection> accepted;
