@@ -84,7 +84,7 @@ bool EncoderConnection::is_finished() const {
   return is_stream_closed_ && (!publisher_ || publisher_->is_finished());
 }
 
-void EncoderConnection::start_stream(PublisherOptions options) {
+void EncoderConnection::start_stream(PublisherOptions options, EncoderTraits traits) {
   if (const auto& check_token = context_.options.check_token) {
     if (const auto refusal = check_token(options.channel.name, options.token)) {
       context_.options.on_refusal("", RefusalCause::invalid_token);
@@ -94,7 +94,7 @@ void EncoderConnection::start_stream(PublisherOptions options) {
   context_.problems.set_problem(options.channel.name, "", context_.loop.now());
   options.renew_token = context_.options.renew_token;
   options.addresses = {context_.options.ingest_address};
-  publisher_.emplace(context_, std::move(options), [this] { announce_start(); });
+  publisher_.emplace(context_, std::move(options), traits, [this] { announce_start(); });
 }
 
 void EncoderConnection::add_frame(MediaFrame frame) {

@@ -4,7 +4,8 @@
 
 namespace tracksplit {
 
-/// What RTMP and SRT connections share: the token check, the publisher session, timeouts and refusals.
+/// What the connections of all encoder protocols share: the token check, the publisher session, timeouts and
+/// refusals.
 class EncoderConnection {
  public:
   virtual ~EncoderConnection();
@@ -22,7 +23,9 @@ class EncoderConnection {
   EncoderConnection(GatewayContext& context, std::string remote_address);
 
   /// Throws MediaError unless the token is valid. Nothing of `options` is logged before that is known.
-  void start_stream(PublisherOptions options);
+  void start_stream(PublisherOptions options, EncoderTraits traits = {});
+  /// Null before start_stream.
+  const MediaPublisher* get_publisher() const { return publisher_ ? &*publisher_ : nullptr; }
   void add_frame(MediaFrame frame);
   /// `description` follows "the encoder" in the channel's diagnosis for a while.
   void report_loss(const char* description);

@@ -43,6 +43,7 @@ enum class Codec : uint8_t {
   adpcm,
   nellymoser,
   speex,
+  vp8,
 };
 
 /// One picture, or a piece of audio, with the encoder's timestamps.

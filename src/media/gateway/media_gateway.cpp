@@ -50,6 +50,8 @@ class MediaGateway::Impl {
     if (!options_.srt_listen_address.empty()) {
       srt_server_ = start_srt_server(options_.srt_listen_address, make_srt_handlers());
     }
+    for (const EncoderServerFactory& create_server : options_.server_factories)
+      servers_.push_back(create_server(context_));
     thread_ = std::jthread([this] { loop_.run(); });
   }
   ~Impl() { loop_.stop(); }
@@ -57,6 +59,7 @@ class MediaGateway::Impl {
   void start_drain() {
     loop_.post([this] {
       is_draining_ = true;
+      for (const auto& server : servers_) server->start_drain();
       visit_connections(
           [](EncoderConnection& connection) { connection.abort_stream("this ingest is draining"); });
     });
@@ -179,6 +182,7 @@ class MediaGateway::Impl {
   std::unique_ptr<SrtServer> srt_server_;
   std::list<RtmpConnection> rtmp_connections_;
   std::map<int, SrtConnection> srt_connections_;
+  std::vector<std::unique_ptr<EncoderServer>> servers_;
   PeriodicTimer tick_timer_;
   std::jthread thread_;
 };

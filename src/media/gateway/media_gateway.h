@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/net/event_loop.h"
+#include "media/gateway/encoder_server.h"
 #include "protocol/client/client_messages.h"
 #include "protocol/peer/activity_messages.h"
 
@@ -30,6 +31,7 @@ struct MediaGatewayOptions {
   std::string rtmp_listen_address;
   std::string rtmps_listen_address;
   std::string srt_listen_address;
+  std::vector<EncoderServerFactory> server_factories;
   /// The ingest to publish through. It redirects to others when it cannot serve.
   std::string ingest_address;
   uint32_t max_connection_count = 4096;

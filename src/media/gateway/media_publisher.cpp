@@ -36,10 +36,11 @@ void MediaPublisher::FrameQueue::push(MediaFrame frame) {
   frames.push_back(std::move(frame));
 }
 
-MediaPublisher::MediaPublisher(GatewayContext& context, PublisherOptions options,
+MediaPublisher::MediaPublisher(GatewayContext& context, PublisherOptions options, EncoderTraits traits,
                                std::function<void()> on_authorized)
     : context_(context),
       options_(std::move(options)),
+      traits_(traits),
       on_authorized_(std::move(on_authorized)),
       normalizer_(context.converters,
                   {.on_frame = [this](MediaFrame frame) { handle_normalized_frame(std::move(frame)); },
@@ -52,7 +53,9 @@ MediaPublisher::MediaPublisher(GatewayContext& context, PublisherOptions options
       order_entry_(context.session_order, options_.channel.name,
                    [this] { return end_time_ && is_delivering(); }),
       last_picture_time_(context.loop.get_observed_time()),
-      last_video_input_time_(last_picture_time_) {}
+      last_video_input_time_(last_picture_time_) {
+  if (traits.aligns_timestamps) normalizer_.disable_timestamp_repair();
+}
 
 void MediaPublisher::add_frame(MediaFrame frame) {
   if (frame.source == Source::video) last_video_input_time_ = context_.loop.get_observed_time();
@@ -111,7 +114,11 @@ void MediaPublisher::process_frames() {
   if (!reservation_.is_looked_up()) return;
   if (reservation_.get_refusal()) throw MediaError(*reservation_.get_refusal());
   normalizer_.set_max_kbps(reservation_.get_kbps());
-  if (on_authorized_) std::exchange(on_authorized_, nullptr)();
+  if (on_authorized_) {
+    const bool needs_admission = traits_.awaits_admission && !reservation_.has_limit();
+    if (needs_admission) finish_measurement();
+    if (state_ != State::queued && state_ != State::requesting) std::exchange(on_authorized_, nullptr)();
+  }
   for (MediaFrame& frame : std::exchange(input_, {}).frames) {
     normalizer_.add_frame(std::move(frame), context_.loop.now(), context_.loop.get_observed_time());
     // The limit that results from the measurement applies from the next frame on.
@@ -140,10 +147,12 @@ void MediaPublisher::handle_normalized_frame(MediaFrame frame) {
     // after a takeover.
     builder_.add_frame(std::move(frame));
   }
-  if (state_ == State::measuring && has_measured_video()) {
-    state_ = State::queued;
-    options_.channel = reservation_.declare_video();
-  }
+  if (state_ == State::measuring && has_measured_video()) finish_measurement();
+}
+
+void MediaPublisher::finish_measurement() {
+  state_ = State::queued;
+  options_.channel = reservation_.declare_video();
 }
 
 bool MediaPublisher::has_measured_video() const {
@@ -164,6 +173,7 @@ void MediaPublisher::request_channel() {
                 spdlog::info("encoder session finished: channel={:?} unacknowledged_unit_count={}",
                              get_channel_name(), lost_unit_count_);
                 state_ = State::finished;
+                cluster_error_ = error;
                 if (error) refusal_ = error->message;
               },
           .on_interrupted =
@@ -231,8 +241,8 @@ void MediaPublisher::advance_closing() {
   const bool is_drained = refusal_ || (is_normalizer_finished_ && normalizer_.is_idle());
   // A connection that carried only a few frames or was refused, or a disconnected backup, must not take a
   // channel over.
-  if ((state_ == State::measuring && is_drained) || (state_ < State::publishing && refusal_) ||
-      state_ == State::discarding) {
+  const bool is_unused = is_drained && (state_ == State::measuring || output_.frames.empty());
+  if ((state_ < State::publishing && (is_unused || refusal_)) || state_ == State::discarding) {
     publisher_.reset();
     state_ = State::finished;
   } else if (state_ < State::publishing && now >= *end_time_ + acceptance_timeout) {

@@ -7,13 +7,23 @@
 
 namespace tracksplit {
 
+/// How the protocols of encoders differ.
+struct EncoderTraits {
+  /// The encoder learns the result of admission before it sends a frame. A new channel is then requested at
+  /// once, for the default video format, and `on_authorized` waits for the cluster's answer.
+  bool awaits_admission = false;
+  /// The connection puts both sources on one continuous timeline, whose corrections a repair would undo.
+  bool aligns_timestamps = false;
+};
+
 /// Publishes the frames of one encoder connection as one backup session. It outlives that connection, to
 /// deliver the last units and to end the channel if the encoder does not come back.
 class MediaPublisher {
  public:
   /// `options` needs no video frame interval or picture size: those come from the first frames.
   /// `on_authorized` runs unless an operator has revoked the token or stopped the channel.
-  MediaPublisher(GatewayContext& context, PublisherOptions options, std::function<void()> on_authorized);
+  MediaPublisher(GatewayContext& context, PublisherOptions options, EncoderTraits traits,
+                 std::function<void()> on_authorized);
 
   void add_frame(MediaFrame frame);
   void handle_tick();
@@ -23,6 +33,10 @@ class MediaPublisher {
   const std::string& get_channel_name() const { return options_.channel.name; }
   /// Why no further frame of this connection is published.
   const std::optional<std::string>& get_refusal() const { return refusal_; }
+  /// Set if the refusal is the cluster's.
+  const std::optional<Error>& get_cluster_error() const { return cluster_error_; }
+  /// What is reserved, from `on_authorized` on.
+  PerSource<uint32_t> get_kbps() const { return reservation_.get_kbps(); }
   /// Why the connection has produced no picture for a while, or an empty string.
   std::string explain_missing_picture();
   /// Returns a phrase that follows "the encoder" if frames were lost since the previous call, or null.
@@ -61,6 +75,7 @@ class MediaPublisher {
   void process_frames();
   void handle_normalized_frame(MediaFrame frame);
   bool has_measured_video() const;
+  void finish_measurement();
   void request_channel();
   void start_discarding();
   /// Whether a later session of the channel would overtake frames of this one.
@@ -72,6 +87,7 @@ class MediaPublisher {
 
   GatewayContext& context_;
   PublisherOptions options_;
+  EncoderTraits traits_;
   std::function<void()> on_authorized_;
   State state_ = State::measuring;
   /// The frames that wait for the lookup of the channel, and normalized ones that wait for its acceptance.
@@ -83,6 +99,7 @@ class MediaPublisher {
   std::optional<Publisher> publisher_;
   ChannelId incarnation_ = ChannelId::none;
   std::optional<std::string> refusal_;
+  std::optional<Error> cluster_error_;
   uint64_t lost_unit_count_ = 0;
   /// Of the last published keyframe; empty while a new one is requested.
   std::optional<SourceTime> last_keyframe_time_;

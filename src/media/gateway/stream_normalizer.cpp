@@ -55,7 +55,7 @@ void StreamNormalizer::add_frame(MediaFrame frame, Instant now, Instant observed
   check_payload_size(frame);
   if (frame.composition_offset < min_composition_offset) frame.composition_offset = 0us;
   last_arrival_times_[frame.source] = observed_time_ = observed_time;
-  timeline_.add_frame(std::move(frame), now);
+  repairs_timestamps_ ? timeline_.add_frame(std::move(frame), now) : route_frame(std::move(frame));
 }
 
 void StreamNormalizer::handle_tick(Instant now, Instant observed_time) {
@@ -189,9 +189,8 @@ void StreamNormalizer::check_converters() {
 }
 
 // The source's size and rate bound the cost of encoding too.
-double StreamNormalizer::estimate_cores(Source source) const {
+double StreamNormalizer::estimate_cores(Source source, const VideoFormat& format) {
   if (source == Source::audio) return audio_conversion_cores;
-  const VideoFormat format = video_.get_source_format();
   return audio_conversion_cores + static_cast<double>(format.picture_size.get_pixel_count()) / 1e6 *
                                       cpu_per_megapixel / format.frame_interval;
 }

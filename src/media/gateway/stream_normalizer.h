@@ -22,6 +22,8 @@ class StreamNormalizer {
 
   /// The bitrates of converted media. Must precede the first frame.
   void set_max_kbps(PerSource<uint32_t> max_kbps) { max_kbps_ = max_kbps; }
+  /// For frames that are on one continuous timeline already. Must precede the first frame.
+  void disable_timestamp_repair() { repairs_timestamps_ = false; }
   /// `now` follows the encoder's clock. `observed_time` measures its silence, which a pause of this process
   /// is not.
   void add_frame(MediaFrame frame, Instant now, Instant observed_time);
@@ -30,6 +32,9 @@ class StreamNormalizer {
   void emit_frames();
   /// No frame follows.
   void finish_stream();
+
+  /// What a converter of `source` reserves. Only video depends on `format`.
+  static double estimate_cores(Source source, const VideoFormat& format);
 
   VideoRouter& get_video() { return video_; }
   /// Returns whether a converter has failed, and lost the frames that it held, since the previous call.
@@ -56,7 +61,7 @@ class StreamNormalizer {
   void handle_result(ConverterProcess& converter, ConversionResult result);
   /// Replaces failed converters, unless those of one source keep losing frames.
   void check_converters();
-  double estimate_cores(Source source) const;
+  double estimate_cores(Source source) const { return estimate_cores(source, video_.get_source_format()); }
 
   ConverterPool& pool_;
   PerSource<uint32_t> max_kbps_;
@@ -76,6 +81,7 @@ class StreamNormalizer {
   /// The observed times of the failures within failure_window.
   PerSource<std::deque<Instant>> failure_times_;
   Instant observed_time_;
+  bool repairs_timestamps_ = true;
   bool has_restarted_converter_ = false;
   bool has_replayed_requests_ = false;
 };

@@ -16,6 +16,8 @@ class VideoReservation {
 
   bool is_looked_up() const { return is_looked_up_; }
   const std::optional<std::string>& get_refusal() const { return refusal_; }
+  /// The channel was live at the lookup, or declare_video has run.
+  bool has_limit() const { return limit_.has_value(); }
   /// Returns the request with which to publish. For a live channel it declares what is reserved, so that a
   /// reconnect needs neither a coordinator nor capacity; for a new one, what the encoder sends, as far as the
   /// pipeline can process that.

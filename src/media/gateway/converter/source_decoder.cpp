@@ -19,6 +19,7 @@ CodecInfo get_codec_info(Codec codec) {
   static const std::map<Codec, CodecInfo> codecs{{Codec::h264, {AV_CODEC_ID_H264}},
                                                  {Codec::hevc, {AV_CODEC_ID_HEVC}},
                                                  {Codec::av1, {AV_CODEC_ID_AV1}},
+                                                 {Codec::vp8, {AV_CODEC_ID_VP8}},
                                                  {Codec::vp9, {AV_CODEC_ID_VP9}},
                                                  {Codec::mpeg2_video, {AV_CODEC_ID_MPEG2VIDEO}},
                                                  {Codec::mpeg4_video, {AV_CODEC_ID_MPEG4}},
