@@ -7,14 +7,13 @@
 #include <map>
 
 #include "base/core/frame_samples.h"
+#include "base/core/retry_policy.h"
 #include "base/net/frame_splitter.h"
 #include "protocol/client/client_messages.h"
 
 namespace tracksplit {
 namespace {
 
-constexpr Duration min_reconnect_delay = default_timing.get_min_jitter();
-constexpr Duration max_reconnect_delay = default_timing.silence_timeout;
 /// Deadlines that are closer together than this share one pass over the links.
 constexpr Duration min_check_interval = default_timing.get_min_jitter() / 4;
 constexpr Duration echo_interval = default_timing.get_operation_timeout();
@@ -57,13 +56,16 @@ struct ManagedLink final : Link {
   /// Which of the latest round trips were late.
   std::bitset<16> late_echoes;
   Instant last_receive_time;
+  Instant last_progress_time;
   uint64_t received_size = 0;
   /// Observed times.
   std::optional<Instant> probe_time;
+  /// The start of the connection; for a dialed link, its latest progress.
   Instant connect_time;
   Instant silence_start;
   Instant reconnect_time;
-  Duration reconnect_delay = min_reconnect_delay;
+  /// Set for a dialed link. The hedges of its budget are the reopenings of the urgent connection.
+  std::optional<RetryPolicy> retry;
 };
 
 }  // namespace
@@ -102,7 +104,11 @@ class LinkPool::Impl {
       return *link;
     }
     link->address = address;
-    link->reconnect_delay = min_reconnect_delay;
+    // A refused connection costs its peer little, and a restarted peer is needed soon.
+    link->retry.emplace(RetryOptions{.max_backoff = default_timing.silence_timeout,
+                                     .min_attempt_timeout = timing_.get_handshake_timeout(),
+                                     .max_attempt_timeout = timing_.close_timeout,
+                                     .refill_interval = default_timing.silence_timeout / 2});
     link->has_unreported_close |= link->is_identified;
     detach_connection(*link);
     if (link->has_unreported_close) {
@@ -214,7 +220,13 @@ class LinkPool::Impl {
   }
 
   void open_urgent_connection(ManagedLink& link) {
-    link.is_urgent_connection_up_ = false;
+    const bool is_in_progress =
+        link.urgent_connection_ != nullptr &&
+        link.urgent_connection_->get_phase() == ConnectionPhase::handshaking &&
+        runtime_.now() < link.retry->get_attempt_deadline(link.urgent_connection_->get_last_progress_time());
+    if (is_in_progress) return;
+    close_urgent_connection(link);
+    if (!link.retry->try_hedge(runtime_.get_observed_time())) return;
     link.urgent_connection_ = runtime_.connect(link.address);
     link.urgent_connection_->set_handlers({
         .on_frame =
@@ -243,6 +255,7 @@ class LinkPool::Impl {
         .on_frame = [this, &link](const Frame& frame) { handle_frame(link, frame); },
         .on_close = [this, &link](const std::string& reason) { fail_link(link, reason); },
     });
+    link.last_progress_time = connection->get_last_progress_time();
     link.connection_ = std::move(connection);
     link.connect_time = link.silence_start = runtime_.get_observed_time();
     schedule_check(timing_.heartbeat_interval);
@@ -336,9 +349,11 @@ class LinkPool::Impl {
     }
     const auto hello = decode<Hello>(frame.body);
     if (hello.version < min_peer_protocol_version) {
-      throw CodedProtocolError(ErrorCode::unsupported_version,
-                               fmt::format("peer protocol version {} is below this node's minimum of {}",
-                                           hello.version, min_peer_protocol_version));
+      throw CodedProtocolError(
+          ErrorCode::unsupported_version,
+          fmt::format("peer protocol version {} is below this node's minimum of {}: "
+                      "nodes of release 0.4.0 and earlier cannot share a cluster with later ones",
+                      hello.version, min_peer_protocol_version));
     }
     const NodeId expected = link.is_dialed_ ? link.dialed_peer : hello.expected_peer;
     const NodeId actual = link.is_dialed_ ? hello.node : self_.node;
@@ -359,7 +374,7 @@ class LinkPool::Impl {
     }
     link.peer_ = hello;
     link.is_identified = true;
-    link.reconnect_delay = min_reconnect_delay;
+    if (link.is_dialed_) link.retry->record_success();
     link.connection_->set_max_body_size(max_frame_body_size);
     link.connection_->set_min_retransmission_timeout(min_retransmission_timeout);
     if (hello.is_urgent) {
@@ -395,12 +410,9 @@ class LinkPool::Impl {
     const bool was_reported_up = link.is_identified && !link.peer_.is_urgent;
     if (link.is_dialed_) {
       detach_connection(link);
-      // Jitter keeps the peers of a restarted node from reconnecting in step.
-      const Duration delay = link.reconnect_delay -
-                             link.reconnect_delay * static_cast<int>(runtime_.generate_random() % 25) / 100;
-      link.reconnect_time = runtime_.get_observed_time() + delay;
-      link.reconnect_delay = std::min(link.reconnect_delay * 2, max_reconnect_delay);
-      schedule_check(delay);
+      const Instant observed_time = runtime_.get_observed_time();
+      link.reconnect_time = link.retry->schedule_retry(observed_time, runtime_.generate_random());
+      schedule_check(link.reconnect_time - observed_time);
     } else {
       remove_link(link.id_);
       if (was_reported_up) remove_urgent_links(link.get_peer());
@@ -466,11 +478,27 @@ class LinkPool::Impl {
     return link.last_send_time_ + link.idle_allowance + timing_.heartbeat_interval - now;
   }
 
+  void check_attempt(ManagedLink& link, Instant observed_time) {
+    if (observed_time - link.connect_time < timing_.get_handshake_timeout()) return;
+    // Until the host accepts, it has spent nothing on the attempt, and a new one beats TCP's backoff.
+    if (link.connection_->get_phase() == ConnectionPhase::connecting)
+      return fail_link(link, "connect timeout");
+    const Instant progress_time = link.connection_->get_last_progress_time();
+    if (std::exchange(link.last_progress_time, progress_time) != progress_time)
+      link.connect_time = std::max(link.connect_time, observed_time - (runtime_.now() - progress_time));
+    if (observed_time < link.retry->get_attempt_deadline(link.connect_time)) return;
+    link.retry->record_timeout();
+    fail_link(link, "handshake timeout");
+  }
+
   /// Returns the time until the link needs another check.
   Duration check_connection(ManagedLink& link, Instant now, Instant observed_time) {
     if (!link.is_identified) {
-      const Duration timeout = link.is_dialed_ ? timing_.get_handshake_timeout() : timing_.close_timeout;
-      if (observed_time - link.connect_time >= timeout) fail_link(link, "handshake timeout");
+      if (link.is_dialed_) {
+        check_attempt(link, observed_time);
+      } else if (observed_time - link.connect_time >= timing_.close_timeout) {
+        fail_link(link, "handshake timeout");
+      }
       return Duration::max();
     }
     const Instant receive_time = link.connection_->get_last_receive_time();

@@ -55,7 +55,8 @@ PeerPermissions::PeerPermissions(const CertificateNames& names) {
   for (size_t index = 0; index < holders.size(); ++index) {
     if (names.remote == format_certificate_name(holders.at(index))) role_ = static_cast<Role>(index);
   }
-  if (role_ || names.remote == names.local || names.remote == format_certificate_name("operator")) return;
+  const bool is_plaintext = names.local.empty() && names.remote.empty();
+  if (role_ || is_plaintext || names.remote == format_certificate_name("operator")) return;
   throw CodedProtocolError(
       ErrorCode::unauthorized,
       fmt::format("the certificate {:?} has no role; issue new ones with 'tracksplit credentials'",

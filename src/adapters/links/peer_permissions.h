@@ -15,8 +15,7 @@ class PeerPermissions {
  public:
   /// Allows everything.
   PeerPermissions() = default;
-  /// The operator's certificate allows everything. So does one without a role, such as the shared one of
-  /// version 0.1.0, but only on a node whose own certificate has the same name.
+  /// The operator's certificate allows everything, and so does a connection without TLS.
   explicit PeerPermissions(const CertificateNames& names);
 
   /// A coordinator forwards the requests of its admin API.

@@ -217,7 +217,6 @@ TokenVerdict TokenSigner::check_token(std::string_view channel, std::string_view
 }
 
 std::string TokenSigner::renew_token(std::string_view channel, std::string_view token, Time now) const {
-  // An ingest of an earlier release accepts only the token itself.
   const bool is_expiring =
       evaluate_token(channel, token, now + renewal_lifetime / 5, false).refusal.has_value();
   const auto key = std::ranges::find(keys_, evaluate_token(channel, token, now, true).key_id, &TokenKey::id);

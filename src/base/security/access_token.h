@@ -24,7 +24,7 @@ void require_key_size(const TokenKey& key);
 struct SessionScope {
   std::string_view channel;
   ChannelId incarnation = ChannelId::none;
-  /// Binds only the sessions of "<expiry>.<signature>" tokens, which CDNs of version 0.1.0 send in URLs.
+  /// Binds only the sessions of "<expiry>.<signature>" tokens, which a CDN may send in URLs.
   std::string_view client_host;
 };
 

@@ -163,10 +163,6 @@ fs::path get_key_path(const fs::path& directory, std::string_view key_id) {
 }
 
 void create_missing_token_keys(const fs::path& directory) {
-  // The authority of version 0.1.0 signed playback tokens with token.key, and those stay valid.
-  if (fs::exists(get_key_path(directory, "token")) && !fs::exists(get_key_path(directory, "admin")) &&
-      !fs::exists(get_key_path(directory, "playback")))
-    write_new_file(get_key_path(directory, "playback"), read_file(get_key_path(directory, "token")), 0600);
   for (const std::string_view key_id : main_key_ids) {
     if (fs::exists(get_key_path(directory, key_id))) continue;
     std::array<uint8_t, 32> key{};

@@ -9,8 +9,8 @@ namespace tracksplit {
 
 inline constexpr uint16_t client_protocol_version = 1;
 
-inline constexpr uint16_t peer_protocol_version = 4;
+inline constexpr uint16_t peer_protocol_version = 5;
 /// There is no upper bound: of two nodes, the newer one decides whether they can work together.
-inline constexpr uint16_t min_peer_protocol_version = 2;
+inline constexpr uint16_t min_peer_protocol_version = 5;
 
 }  // namespace tracksplit

@@ -138,9 +138,11 @@ TEST_F(LinkPoolTest, RefusesAPeerBelowTheMinimumVersion) {
   const auto connection = dialer_host.connect("acceptor:1");
   connection->set_handlers(
       {.on_frame = [&](const Frame& frame) { message = decode<Error>(frame.body).message; }});
-  connection->send(Hello{.node = NodeId{1}, .version = 1});
+  connection->send(Hello{.node = NodeId{1}, .version = 4});
   simulation.run_for(1s);
-  EXPECT_THAT(message, testing::StartsWith("peer protocol version 1 is below"));
+  EXPECT_THAT(message,
+              testing::StartsWith(
+                  "peer protocol version 4 is below this node's minimum of 5: nodes of release 0.4.0"));
   EXPECT_THAT(acceptor->take_events(), IsEmpty());
 }
 
@@ -173,6 +175,33 @@ TEST_F(LinkPoolTest, ReconnectsToARestartedPeerWithinTheMaximumBackoff) {
   simulation.run_for(260ms);
   EXPECT_THAT(dialer.take_events(), ElementsAre("closed", "up"));
   EXPECT_TRUE(dialer.pool.find(id)->is_up());
+}
+
+TEST_F(LinkPoolTest, WaitsLongerAfterEachTimeoutUntilASlowPeerAnswers) {
+  std::vector<std::unique_ptr<Connection>> connections;
+  std::vector<std::unique_ptr<Timer>> timers;
+  const auto listener = acceptor_host.listen("acceptor:2", [&](std::unique_ptr<Connection> accepted) {
+    Connection& connection = *connections.emplace_back(std::move(accepted));
+    timers.push_back(acceptor_host.create_timer(
+        [&connection] { connection.send(Hello{.node = NodeId{2}, .version = peer_protocol_version}); }));
+    timers.back()->start_at(acceptor_host.now() + 3s);
+  });
+  dialer.pool.dial_peer(NodeId{2}, "acceptor:2");
+  simulation.run_for(7s);
+  EXPECT_THAT(dialer.take_events(), testing::Contains("up"));
+  EXPECT_EQ(connections.size(), 3);
+}
+
+TEST_F(LinkPoolTest, RedialsOfAPeerThatAcceptsAndClosesHaveABudget) {
+  int connection_count = 0;
+  const auto listener = acceptor_host.listen("acceptor:2", [&](std::unique_ptr<Connection> connection) {
+    ++connection_count;
+    connection->send(Hello{.node = NodeId{2}, .version = peer_protocol_version});
+  });
+  dialer.pool.dial_peer(NodeId{2}, "acceptor:2");
+  simulation.run_for(10s);
+  EXPECT_GE(connection_count, 40);
+  EXPECT_LE(connection_count, 90);
 }
 
 TEST_F(LinkPoolTest, NodeWithAnotherIdReceivesNothing) {

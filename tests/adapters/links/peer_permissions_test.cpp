@@ -36,8 +36,8 @@ TEST(PeerPermissionsTest, ANodeCannotClaimAnotherRole) {
   EXPECT_THROW(make_permissions("audio").require_role(Role::video_processor), ProtocolError);
 }
 
-TEST(PeerPermissionsTest, ASharedCertificateWorksOnlyOnNodesThatStillUseIt) {
-  EXPECT_TRUE(make_permissions("node", "node").allows_operator_commands());
+TEST(PeerPermissionsTest, ACertificateWithoutARoleIsRefused) {
+  EXPECT_THROW(make_permissions("node", "node"), ProtocolError);
   EXPECT_THROW(make_permissions("node"), ProtocolError);
 }
 

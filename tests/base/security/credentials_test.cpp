@@ -137,12 +137,12 @@ TEST_F(CredentialsTest, KeysOfOneRoleIssueNoTokenThatAnotherAccepts) {
   }
 }
 
-TEST_F(CredentialsTest, ReleasedAuthorityKeepsAllTokensButAdminTokens) {
+TEST_F(CredentialsTest, AnAuthorityKeepsItsTokenKeysAndGetsTheMissingOnes) {
   for (const char* name : {"admin.key", "playback.key"}) fs::remove(root_ / "authority" / name);
   create_credentials({root_ / "authority", root_ / "new"});
   const TokenKey key = read_key(root_ / "authority/token.key");
   EXPECT_TRUE(is_accepted(root_ / "new/ingest", TokenScope::publish, {TokenScope::publish, {key}}));
-  EXPECT_TRUE(is_accepted(root_ / "new/edge", TokenScope::playback, {TokenScope::playback, {key}}));
+  EXPECT_FALSE(is_accepted(root_ / "new/edge", TokenScope::playback, {TokenScope::playback, {key}}));
   EXPECT_FALSE(is_accepted(root_ / "new/coordinator", TokenScope::admin, {TokenScope::admin, {key}}));
 }
 
