@@ -6,6 +6,7 @@
 #include "adapters/directory/config_copies.h"
 #include "adapters/directory/config_sources.h"
 #include "adapters/directory/control_link.h"
+#include "adapters/directory/coordinator_session.h"
 #include "adapters/directory/directory_view.h"
 #include "adapters/directory/recent_activity.h"
 #include "adapters/directory/view_history.h"
@@ -13,18 +14,14 @@
 namespace tracksplit {
 namespace {
 
-constexpr Duration min_connect_timeout = control_timing.silence_timeout / 10;
-constexpr Duration max_connect_timeout = 4 * min_connect_timeout;
-/// A standby coordinator holds a registration until it knows the leader, which takes about a second.
-constexpr Duration registration_timeout = control_timing.get_reply_timeout();
-constexpr Duration redirect_delay = default_timing.get_min_jitter() / 2;
 constexpr Duration retry_delay = control_timing.heartbeat_interval;
 constexpr Duration open_timeout = control_timing.close_timeout;
 /// How often a node that has no coordinator asks a merger for a view: without one, and with one.
 constexpr Duration first_fetch_interval = retry_delay;
 constexpr Duration refresh_interval = 10 * first_fetch_interval;
 
-void send_snapshot(Link& link, DirectoryUpdate snapshot, const FetchView& request) {
+template <class Sender>
+void send_snapshot(Sender& link, DirectoryUpdate snapshot, const FetchView& request) {
   for (ChannelEntry& channel : snapshot.channels) {
     if (request.accepts_config_notices && channel.config)
       link.send(ChannelConfigNotice{channel.id, *std::exchange(channel.config, std::nullopt)});
@@ -46,13 +43,10 @@ class DirectoryClient::Impl {
       : runtime_(runtime),
         options_(std::move(options)),
         cache_(runtime, view_, options_),
-        links_(
-            runtime, Hello{NodeId{generate_nonzero_random(runtime)}, Role::coordinator},
-            {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
-             .on_up = [this](Link& link) { handle_link_up(link); },
-             .on_down = [this](Link& link, LinkLoss) { handle_link_down(link); }},
-            {control_timing.heartbeat_interval, coordinator_takeover_timeout, control_timing.close_timeout}),
-        dial_timer_(runtime.create_timer([this] { dial_coordinator(); })),
+        links_(runtime, hello_,
+               {.on_frame = [this](Link& link, const Frame& frame) { handle_merger_frame(link, frame); },
+                .on_up = [this](Link& link) { send_fetch_request(link); }},
+               control_timing),
         fetch_timer_(runtime.create_timer([this] { fetch_view(); })),
         open_timer_(runtime.create_timer([this] { expire_opens(); })) {}
 
@@ -74,30 +68,23 @@ class DirectoryClient::Impl {
     activity_timer_.emplace(runtime_, activity_report_interval, [this] {
       if (!is_registered_ || !handlers_.measure_activity) return;
       ReportActivity report = handlers_.measure_activity();
-      const Link* link = links_.find(coordinator_link_);
-      if (link != nullptr && link->get_peer_version() >= RecentActivity::min_protocol_version)
-        recent_activity_.add_report(report, runtime_.now());
+      recent_activity_.add_report(report, runtime_.now());
       send(report);
     });
-    for (const std::string& address : options_.coordinator_addresses) runtime_.prefetch_address(address);
-    next_coordinator_index_ = runtime_.generate_random();
     next_merger_index_ = runtime_.generate_random();
-    dial_coordinator();
+    session_.emplace(
+        runtime_, hello_, options_.coordinator_addresses,
+        CoordinatorSession::Handlers{.on_start = [this] { send_registration(); },
+                                     .on_end = [this] { handle_session_end(); },
+                                     .on_frame = [this](const Frame& frame) { handle_frame(frame); }});
     if (!is_processor(self_.role)) fetch_view();
   }
 
   NodeId get_self_id() const { return options_.self_id; }
   const NodeEntry& get_self() const { return self_; }
   bool is_registered() const { return is_registered_; }
-  bool is_coordinator_responsive() {
-    const Link* link = links_.find(coordinator_link_);
-    return is_registered_ && link != nullptr && !link->is_suspected();
-  }
-  bool probe_coordinator() {
-    Link* link = links_.find(coordinator_link_);
-    return is_registered_ && link != nullptr &&
-           links_.probe_link(*link) < 2 * link->get_round_trip_time() + default_timing.get_min_jitter() / 2;
-  }
+  bool is_coordinator_responsive() const { return is_registered_ && session_->is_responsive(); }
+  bool probe_coordinator() { return is_registered_ && session_->probe_coordinator(); }
   const DirectoryView& get_view() const { return view_; }
 
   bool is_channel_removed(ChannelId channel) const {
@@ -135,7 +122,8 @@ class DirectoryClient::Impl {
     send_registration();
   }
 
-  void send_view(Link& link, const FetchView& request) const {
+  template <class Sender>
+  void send_view(Sender& link, const FetchView& request) const {
     const ViewVersion version = view_.get_version();
     if (version.cluster_id == request.min_version.cluster_id &&
         version.number >= request.min_version.number && view_.is_initialized()) {
@@ -150,36 +138,39 @@ class DirectoryClient::Impl {
     OpenHandler on_open;
   };
 
+  /// A request for a merger's view, and the configurations that have arrived.
+  struct Fetch {
+    Instant deadline;
+    ConfigCopies configs;
+  };
+
   template <class Message>
   void send(const Message& message) {
-    Link* link = links_.find(coordinator_link_);
-    if (link != nullptr && link->is_up()) link->send(message);
+    if (session_) session_->send(message);
   }
 
-  void close_link(LinkId& link) {
-    if (link != LinkId::none) links_.close_link(std::exchange(link, LinkId::none));
+  void close_fetch(NodeId merger) {
+    links_.close_link(links_.find_dialed(merger)->get_id());
+    fetches_.erase(merger);
+  }
+
+  void close_fetches() {
+    while (!fetches_.empty()) close_fetch(fetches_.begin()->first);
   }
 
   ViewVersion get_known_version() const {
     return view_.is_initialized() ? view_.get_version() : cache_.get_version();
   }
 
-  void dial_coordinator() {
-    const auto& addresses = options_.coordinator_addresses;
-    if (addresses.empty()) return;
-    close_link(coordinator_link_);
-    std::string address = std::exchange(leader_address_, {});
-    if (address.empty()) address = addresses[next_coordinator_index_++ % addresses.size()];
-    coordinator_link_ = links_.dial_peer(NodeId::none, address).get_id();
-    dial_timer_->start_at(runtime_.now() + connect_timeout_);
-    connect_timeout_ = std::min(connect_timeout_ * 5 / 4, max_connect_timeout);
-  }
-
-  void redial_after(Duration delay) {
-    close_link(coordinator_link_);
-    is_registered_ = false;
+  void handle_session_end() {
     pending_configs_.clear();
-    dial_timer_->start_at(runtime_.now() + delay);
+    if (!std::exchange(is_registered_, false)) return;
+    spdlog::info("lost the session with the active coordinator");
+    // A failover ends before the nodes turn to the mergers.
+    if (!is_processor(self_.role)) {
+      fetch_timer_->start_at(runtime_.now() + refresh_interval -
+                             Duration{runtime_.generate_random() % (refresh_interval / 4).count()});
+    }
   }
 
   void send_registration() {
@@ -203,10 +194,12 @@ class DirectoryClient::Impl {
     return cache_.get_loaded_view().version.number > view_.get_version().number;
   }
 
-  /// Asks the next merger, and abandons the previous request.
+  /// Asks the next merger. Earlier requests continue until their deadlines.
   void fetch_view() {
-    close_link(merger_link_);
-    fetched_configs_ = {};
+    for (auto item = fetches_.begin(); item != fetches_.end();) {
+      const auto& [merger, fetch] = *item++;
+      if (runtime_.now() >= fetch.deadline) close_fetch(merger);
+    }
     const NodeEntry* source = config_sources_.take_next_source(view_);
     fetch_timer_->start_at(runtime_.now() + (view_.is_initialized() && source == nullptr
                                                  ? refresh_interval
@@ -221,51 +214,47 @@ class DirectoryClient::Impl {
   }
 
   void dial_merger(NodeId merger, const std::string& address) {
-    fetched_merger_ = merger;
-    merger_link_ = links_.dial_peer(merger, address).get_id();
+    if (!fetches_.contains(merger) && !fetch_policy_.try_hedge(runtime_.now())) return;
+    fetches_[merger].deadline = fetch_policy_.get_attempt_deadline(runtime_.now());
+    // A merger that has no suitable view does not answer, but it may have one by now.
+    if (Link& link = links_.dial_peer(merger, address); link.is_up()) send_fetch_request(link);
   }
 
-  void handle_link_up(Link& link) {
-    if (link.get_id() == merger_link_) {
-      ViewVersion min_version = get_known_version();
-      // An older view can still hold the newest copy of a configuration.
-      if (view_.is_initialized())
-        min_version.number = config_sources_.is_needed(fetched_merger_) ? 0 : min_version.number + 1;
-      link.send(FetchView{.min_version = min_version, .accepts_config_notices = true});
-    } else if (link.get_id() == coordinator_link_) {
-      connect_timeout_ = min_connect_timeout;
-      dial_timer_->start_at(runtime_.now() + registration_timeout);
-      send_registration();
-    }
+  void send_fetch_request(Link& link) {
+    ViewVersion min_version = get_known_version();
+    // An older view can still hold the newest copy of a configuration.
+    if (view_.is_initialized())
+      min_version.number = config_sources_.is_needed(link.get_peer()) ? 0 : min_version.number + 1;
+    fetches_.at(link.get_peer()).deadline = fetch_policy_.get_attempt_deadline(runtime_.now());
+    link.send(FetchView{.min_version = min_version, .accepts_config_notices = true});
   }
 
-  void handle_link_down(const Link& link) {
-    if (link.get_id() != coordinator_link_) return;
-    if (is_registered_) spdlog::info("lost the link to the active coordinator");
-    redial_after(redirect_delay);
+  void handle_frame(const Frame& frame) {
+    dispatch_frame<RedirectNode, ChannelConfigNotice, DirectoryUpdate, OpenChannelReply, FetchView, DrainNode,
+                   MovePublisher>(
+        frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
   }
 
-  void handle_frame(Link& link, const Frame& frame) {
-    if (link.get_id() == coordinator_link_) {
-      dispatch_frame<RedirectNode, ChannelConfigNotice, DirectoryUpdate, OpenChannelReply, FetchView,
-                     DrainNode, MovePublisher>(
-          frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
-    } else if (frame.type == ChannelConfigNotice::type) {
+  void handle_merger_frame(Link& link, const Frame& frame) {
+    const NodeId merger = link.get_peer();
+    Fetch& fetch = fetches_.at(merger);
+    if (frame.type == ChannelConfigNotice::type) {
       auto notice = decode<ChannelConfigNotice>(frame.body);
-      fetched_configs_.add_copy(notice.channel, std::move(notice.config));
+      fetch.configs.add_copy(notice.channel, std::move(notice.config));
+      fetch.deadline = fetch_policy_.get_attempt_deadline(runtime_.now());
       fetch_timer_->start_at(runtime_.now() + refresh_interval);
     } else if (frame.type == DirectoryUpdate::type) {
       auto update = decode<DirectoryUpdate>(frame.body);
-      close_link(merger_link_);
-      handle_fetched_view(std::move(update));
+      ConfigCopies configs = std::move(fetch.configs);
+      close_fetch(merger);
+      handle_fetched_view(merger, std::move(update), std::move(configs));
     }
   }
 
-  void handle_fetched_view(DirectoryUpdate update) {
+  void handle_fetched_view(NodeId merger, DirectoryUpdate update, ConfigCopies configs) {
     // While registered, the view must stay at the version to which the coordinator's next delta applies.
     if (is_registered_ || !update.is_snapshot || update.version.cluster_id != get_known_version().cluster_id)
       return;
-    ConfigCopies configs = std::exchange(fetched_configs_, {});
     configs.take_copies(update);
     if (!is_acceptable(update.version) || cache_.has_diverged(update)) {
       if (!view_.is_initialized()) return;
@@ -284,27 +273,25 @@ class DirectoryClient::Impl {
     if (update.version != view_.get_version()) config_sources_ = {};
     has_configs_ = false;
     apply_update(std::move(update));
-    if (config_sources_.record_answer(fetched_merger_, view_, self_)) fetch_timer_->start_at(runtime_.now());
+    if (config_sources_.record_answer(merger, view_, self_)) fetch_timer_->start_at(runtime_.now());
   }
 
-  void handle_message(RedirectNode redirect) {
-    if (redirect.rejection != last_rejection_ && !redirect.rejection.empty()) {
-      spdlog::error("the coordinator rejects this node: {}", redirect.rejection);
-      last_rejection_ = redirect.rejection;
+  void handle_message(const RedirectNode& end) {
+    if (end.rejection != last_rejection_ && !end.rejection.empty()) {
+      spdlog::error("the coordinator rejects this node: {}", end.rejection);
+      last_rejection_ = end.rejection;
     }
-    if (redirect.superseded_cluster_id != 0 &&
-        redirect.superseded_cluster_id == get_known_version().cluster_id)
+    if (end.superseded_cluster_id != 0 && end.superseded_cluster_id == get_known_version().cluster_id)
       leave_cluster();
-    leader_address_ = std::move(redirect.leader_address);
-    redial_after(leader_address_.empty() ? retry_delay : redirect_delay);
-    if (redirect.is_lost && options_.on_lost) options_.on_lost();
+    session_->restart();
+    if (end.is_lost && options_.on_lost) options_.on_lost();
   }
 
   /// The entries stay until the first snapshot of the next cluster replaces them.
   void leave_cluster() {
     spdlog::warn("leaving cluster_id={:x}, because the coordinators have restored the previous cluster",
                  get_known_version().cluster_id);
-    close_link(merger_link_);
+    close_fetches();
     view_.apply_update({});
     cache_.forget_cluster();
     config_sources_ = {};
@@ -323,7 +310,7 @@ class DirectoryClient::Impl {
   void handle_message(DrainNode) {
     // The request may have waited in the socket until the coordinator told the operator that it had failed.
     record_pause();
-    if (runtime_.now() < stale_frame_end_time_) return redial_after(redirect_delay);
+    if (runtime_.now() < stale_frame_end_time_) return session_->restart();
     if (options_.on_drain_request) options_.on_drain_request();
   }
 
@@ -332,10 +319,8 @@ class DirectoryClient::Impl {
   }
 
   void handle_message(const FetchView& request) {
-    Link& link = *links_.find(coordinator_link_);
-    dial_timer_->start_at(runtime_.now() + view_transfer_timeout);
-    is_loaded_view_newer() ? send_snapshot(link, cache_.get_loaded_view(), request)
-                           : send_view(link, request);
+    is_loaded_view_newer() ? send_snapshot(*session_, cache_.get_loaded_view(), request)
+                           : send_view(*session_, request);
   }
 
   void handle_message(DirectoryUpdate update) {
@@ -344,8 +329,7 @@ class DirectoryClient::Impl {
           "ignored a directory: cluster_id={:x} version={}; this node has cluster_id={:x} version={}",
           update.version.cluster_id, update.version.number, get_known_version().cluster_id,
           get_known_version().number);
-      redial_after(retry_delay);
-      return;
+      return session_->restart();
     }
     for (ChannelEntry& channel : update.channels) {
       if (auto config = pending_configs_.extract(channel.id)) channel.config = std::move(config.mapped());
@@ -362,8 +346,8 @@ class DirectoryClient::Impl {
   void complete_registration() {
     is_registered_ = true;
     last_rejection_.clear();
-    dial_timer_->cancel();
-    close_link(merger_link_);
+    session_->mark_accepted();
+    close_fetches();
     config_sources_ = {};
     cache_.discard_loaded_view();
     for (const auto& [channel, report] : reports_) send(ReportChannel{report});
@@ -419,22 +403,19 @@ class DirectoryClient::Impl {
   NodeEntry self_;
   Handlers handlers_;
 
+  const Hello hello_{NodeId{generate_nonzero_random(runtime_)}, Role::coordinator};
+  std::optional<CoordinatorSession> session_;
+  /// To the mergers of `fetches_`.
   LinkPool links_;
-  LinkId coordinator_link_ = LinkId::none;
-  LinkId merger_link_ = LinkId::none;
-  /// The peer of `merger_link_`, and the configurations that it has sent.
-  NodeId fetched_merger_ = NodeId::none;
-  ConfigCopies fetched_configs_;
+  std::map<NodeId, Fetch> fetches_;
+  RetryPolicy fetch_policy_{{.refill_interval = first_fetch_interval}};
   ConfigSources config_sources_;
-  /// The coordinator link has delivered the directory.
+  /// The session has delivered the directory.
   bool is_registered_ = false;
   bool has_configs_ = false;
   Duration start_time_ = runtime_.now().time_since_epoch();
-  std::string leader_address_;
   std::string last_rejection_;
-  uint64_t next_coordinator_index_ = 0;
   uint64_t next_merger_index_ = 0;
-  Duration connect_timeout_ = min_connect_timeout;
 
   std::map<ChannelId, ChannelConfig> pending_configs_;
   std::map<ChannelId, ChannelReport> reports_;
@@ -443,7 +424,6 @@ class DirectoryClient::Impl {
   std::map<uint64_t, PendingOpen> opens_;
   uint64_t last_open_serial_ = 0;
 
-  std::unique_ptr<Timer> dial_timer_;
   std::unique_ptr<Timer> fetch_timer_;
   std::unique_ptr<Timer> open_timer_;
   /// At the previous load report.

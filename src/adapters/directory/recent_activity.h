@@ -9,9 +9,6 @@ namespace tracksplit {
 /// The moves and refusals that a node has lately reported. A coordinator can fail before it stores them.
 class RecentActivity {
  public:
-  /// An earlier coordinator stores a report's events without its serial, so a repetition would count again.
-  static constexpr uint16_t min_protocol_version = 4;
-
   /// Call it for each report that is sent. It sets the serial of `report`.
   void add_report(ReportActivity& report, Instant now) {
     while (!items_.empty() && now - items_.front().send_time > retention) items_.pop_front();
@@ -20,7 +17,7 @@ class RecentActivity {
     items_.push_back({now, {report.serial, report.moves, report.refusals}});
   }
 
-  /// Returns the messages for a new coordinator link, and keeps them for the retention again.
+  /// Returns the messages for a new session, and keeps them for the retention again.
   std::vector<RepeatActivity> repeat_reports(Instant now) {
     if (items_.size() > max_item_count) items_.erase(items_.begin(), items_.end() - max_item_count);
     std::vector<RepeatActivity> messages;

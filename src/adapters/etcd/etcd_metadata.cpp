@@ -82,10 +82,14 @@ json encode_equality(const std::string& prefix, std::string_view key, const char
   return {{"key", encode_key(prefix, key)}, {"target", target}, {"result", "EQUAL"}, {field, value}};
 }
 
-json encode_revision_check(const std::string& prefix, int64_t revision) {
+json encode_leader_check(const std::string& prefix, const StoreTransaction& transaction) {
+  const int64_t revision = transaction.expected_revision;
   const int64_t generation = revision / revisions_per_generation;
-  return json::array({encode_equality(prefix, leader_key, "MOD", "mod_revision",
-                                      std::to_string(revision % revisions_per_generation)),
+  return json::array({transaction.expected_value.empty()
+                          ? encode_equality(prefix, leader_key, "MOD", "mod_revision",
+                                            std::to_string(revision % revisions_per_generation))
+                          : encode_equality(prefix, leader_key, "VALUE", "value",
+                                            absl::Base64Escape(transaction.expected_value)),
                       generation == 0 ? encode_equality(prefix, generation_key, "MOD", "mod_revision", "0")
                                       : encode_equality(prefix, generation_key, "VALUE", "value",
                                                         absl::Base64Escape(std::to_string(generation)))});
@@ -172,12 +176,11 @@ LeaderRecord EtcdMetadata::commit_transaction(const StoreTransaction& transactio
   }
   const json leader_read{{"request_range", encode_leader_range(prefix_)}};
   operations.push_back(leader_read);
-  const json response =
-      send_request("/v3/kv/txn",
-                   {{"compare", encode_revision_check(prefix_, transaction.expected_revision)},
-                    {"success", std::move(operations)},
-                    {"failure", json::array({leader_read})}},
-                   timeout);
+  const json response = send_request("/v3/kv/txn",
+                                     {{"compare", encode_leader_check(prefix_, transaction)},
+                                      {"success", std::move(operations)},
+                                      {"failure", json::array({leader_read})}},
+                                     timeout);
   return decode_leader(prefix_, response.at("responses").back().at("response_range"));
 }
 

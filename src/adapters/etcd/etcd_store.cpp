@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <deque>
 #include <thread>
@@ -24,6 +25,10 @@ constexpr Duration timeout_per_kibibyte = 1ms;
 /// Keeps a caller that retries at once from spinning while the member is down.
 constexpr Duration failure_delay = default_timing.get_min_jitter();
 constexpr Duration warning_interval = 10s;
+/// A leader commits once per heartbeat interval, so the store renews the record only if the leader is late.
+constexpr Duration renewal_delay = control_timing.heartbeat_interval * 3 / 2;
+/// A leader that is late for longer is not busy but stuck, and a standby must replace it.
+constexpr Duration max_renewal_time = 10 * control_timing.heartbeat_interval;
 
 }  // namespace
 
@@ -32,6 +37,13 @@ class EtcdStore::Worker {
   Worker(Runtime& runtime, EtcdStoreOptions options) : runtime_(runtime), options_(std::move(options)) {
     for (const EtcdEndpoint& endpoint : options_.endpoints) members_.emplace_back(endpoint);
   }
+
+  ~Worker() {
+    thread_.stop();
+    thread_.join();
+  }
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
 
   bool is_external() const { return !options_.is_member_serving; }
 
@@ -47,6 +59,22 @@ class EtcdStore::Worker {
       runtime_.post([result = std::move(result), on_done = std::move(on_done)]() mutable {
         on_done(std::move(result));
       });
+    });
+  }
+
+  /// Call it on the worker thread, with a record that this process has written.
+  void schedule_renewal(const LeaderRecord& record, Clock::time_point end_time) {
+    renewal_timer_.expires_after(renewal_delay);
+    renewal_timer_.async_wait([=, this, expiry = renewal_timer_.expiry()](boost::system::error_code error) {
+      // A timer that has expired during a transaction cannot be cancelled.
+      if (error || expiry != renewal_timer_.expiry() || Clock::now() >= end_time) return;
+      bool is_held = true;
+      run_operation([&](EtcdMetadata& member) {
+        is_held =
+            member.commit_transaction({record.revision, record.value, {}, record.value}, timeout_).value ==
+            record.value;
+      });
+      if (is_held) schedule_renewal(record, end_time);
     });
   }
 
@@ -82,8 +110,8 @@ class EtcdStore::Worker {
   bool is_server_checked_ = false;
   Clock::time_point next_warning_time_;
   Duration timeout_ = min_timeout;
-  /// Last, so that it is joined before the members that it uses are destroyed.
   boost::asio::thread_pool thread_{1};
+  boost::asio::steady_timer renewal_timer_{thread_};
 };
 
 EtcdStore::EtcdStore(Runtime& runtime, EtcdStoreOptions options)
@@ -104,13 +132,14 @@ void EtcdStore::read_contents(ContentsHandler on_done) {
 
 void EtcdStore::commit(StoreTransaction transaction, LeaderHandler on_done) {
   worker_->submit_operation(
-      [transaction = std::move(transaction), is_external = worker_->is_external()](EtcdMetadata& member,
-                                                                                   Duration timeout) {
+      [transaction = std::move(transaction), worker = worker_.get()](EtcdMetadata& member, Duration timeout) {
         Duration commit_timeout = timeout;
         for (const StoreWrite& write : transaction.writes)
           commit_timeout += timeout_per_write + timeout_per_kibibyte * (std::ssize(write.value) / 1024);
         LeaderRecord record = member.commit_transaction(transaction, commit_timeout);
-        if (!is_external) member.sync_commit_index(timeout);
+        if (!record.value.empty() && record.value == transaction.leader_value)
+          worker->schedule_renewal(record, Clock::now() + max_renewal_time);
+        if (!worker->is_external()) member.sync_commit_index(timeout);
         return record;
       },
       std::move(on_done));

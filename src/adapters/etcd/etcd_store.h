@@ -15,7 +15,9 @@ struct EtcdStoreOptions {
   std::vector<std::string> coordinator_addresses;
 };
 
-/// The MetadataStore in etcd. Requests run in order on a thread of its own.
+/// The MetadataStore in etcd. Requests run in order on a thread of its own. While the caller is late with its
+/// next transaction, that thread renews the leader record, so that a busy event loop does not cost the
+/// leadership.
 class EtcdStore final : public MetadataStore {
  public:
   /// `runtime` must outlive the store.

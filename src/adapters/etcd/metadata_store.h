@@ -20,11 +20,14 @@ struct StoreWrite {
   std::string value;
 };
 
-/// Applied atomically, and only if the leader record still has `expected_revision`.
+/// Applied atomically, and only if nobody else has written the leader record since `expected_revision`.
 struct StoreTransaction {
   int64_t expected_revision = 0;
   std::string leader_value;
   std::vector<StoreWrite> writes;
+  /// The record's value at `expected_revision` if the caller wrote it, or empty. A store may renew a leader's
+  /// record by writing the same value again, and then compares this instead of the revision.
+  std::string expected_value;
 };
 
 inline constexpr size_t max_transaction_write_count = 1000;

@@ -16,7 +16,27 @@ struct ViewVersion {
   bool operator==(const ViewVersion&) const = default;
 };
 
-/// The first message to a coordinator. It is repeated when the node starts to drain.
+/// A node's first message on its link to each coordinator. Later, it ends the session on that link: the
+/// coordinator forgets the registration. The answer is a CoordinatorNotice.
+struct ResetSession {
+  static constexpr MessageType type = 205;
+  uint64_t serial = 0;
+};
+
+/// Answers ResetSession, and is repeated whenever one of its fields changes.
+struct CoordinatorNotice {
+  static constexpr MessageType type = 206;
+  /// Of the latest ResetSession. Earlier frames on the link belong to an earlier session.
+  uint64_t session_serial = 0;
+  /// The revision of the leader record at the sender's election; zero if the sender is a standby.
+  int64_t leader_revision = 0;
+  /// The sender's advertised address.
+  std::string address;
+  /// From a standby: the last coordinator that it has seen active, if any.
+  std::string leader_address;
+};
+
+/// Starts a session with the active coordinator. It is repeated when the node starts to drain.
 struct RegisterNode {
   static constexpr MessageType type = 200;
   static constexpr size_t base_field_count = 5;
@@ -39,12 +59,9 @@ struct RegisterNode {
   uint64_t branch_id = 0;
 };
 
-/// The coordinator does not serve this node. The node continues at `leader_address`, or at the next
-/// coordinator if that is empty.
+/// Ends the session. The node registers again after a backoff.
 struct RedirectNode {
   static constexpr MessageType type = 201;
-  static constexpr size_t base_field_count = 3;
-  std::string leader_address;
   /// Set if the active coordinator rejects the registration.
   std::string rejection;
   /// The node was declared lost, and must stop.

@@ -23,8 +23,6 @@ constexpr size_t max_batch_entry_count = 512;
 static_assert(max_batch_entry_count + ClusterMonitor::max_write_count + 1 < max_transaction_write_count);
 /// One commit advances the time by at most this much. A longer stall of the event loop is an outage.
 constexpr Duration max_commit_gap = control_timing.heartbeat_interval * 7 / 2;
-/// A node that falls this far behind the directory reconnects, and gets a snapshot.
-constexpr size_t max_queued_size = 256 * 1024 * 1024;
 /// No channel name or credential id is longer.
 constexpr size_t max_block_name_size = 255;
 
@@ -94,7 +92,7 @@ ActiveCoordinator::ActiveCoordinator(Runtime& runtime, LinkPool& links, const Cl
   if (!is_serving_) base_version_.cluster_id = generate_nonzero_random(runtime);
 }
 
-ActiveCoordinator::~ActiveCoordinator() { disconnect_all(); }
+ActiveCoordinator::~ActiveCoordinator() { close_admin_links(); }
 
 void ActiveCoordinator::handle_registration(Link& link, const RegisterNode& registration) {
   const auto subscriber = publisher_.get_subscribers().find(link.get_id());
@@ -110,8 +108,7 @@ void ActiveCoordinator::handle_registration(Link& link, const RegisterNode& regi
   if ((known != nullptr && known->state == NodeState::lost) ||
       get_committed_view().get_blocks().contains(make_lost_merger_block(registration.node.id))) {
     ++counters_.rejected_registration_count;
-    link.send(RedirectNode{.rejection = "it was declared lost", .is_lost = true});
-    return disconnect_link(link.get_id());
+    return dismiss_node(link.get_id(), {.rejection = "it was declared lost", .is_lost = true});
   }
 
   if (!is_subscribed && may_have_missing_config(registration)) {
@@ -121,7 +118,7 @@ void ActiveCoordinator::handle_registration(Link& link, const RegisterNode& regi
 
   // The node has restarted or reconnected before its old link timed out.
   const auto old_link = node_links_.find(registration.node.id);
-  if (!is_subscribed && old_link != node_links_.end()) disconnect_link(old_link->second);
+  if (!is_subscribed && old_link != node_links_.end()) dismiss_node(old_link->second);
   if (auto rejection = registry_.register_node(registration.node, registration.start_time))
     return reject_link(link, std::move(*rejection));
   if (registration.node.role == Role::merger) state_.reserve_channel_id(registration.highest_channel_id);
@@ -194,8 +191,7 @@ bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registrati
   if (seen.cluster_id == 0 || (is_same_cluster && seen.number <= committed.number && !has_newer_stored_view))
     return true;
   if (get_committed_view().get_blocks().contains(make_superseded_cluster_block(seen.cluster_id))) {
-    link.send(RedirectNode{.superseded_cluster_id = seen.cluster_id});
-    disconnect_link(link.get_id());
+    dismiss_node(link.get_id(), {.superseded_cluster_id = seen.cluster_id});
     return false;
   }
 
@@ -324,8 +320,7 @@ void ActiveCoordinator::handle_view_frame(Link& link, const Frame& frame) {
 
 void ActiveCoordinator::reject_link(Link& link, std::string rejection) {
   if (!rejection.empty()) ++counters_.rejected_registration_count;
-  link.send(RedirectNode{.rejection = std::move(rejection)});
-  disconnect_link(link.get_id());
+  dismiss_node(link.get_id(), {.rejection = std::move(rejection)});
 }
 
 void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
@@ -342,7 +337,7 @@ void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
       frame, [&](const auto& message) { handle_message(link_id, node, message); });
 }
 
-void ActiveCoordinator::handle_link_down(LinkId link, LinkLoss loss) {
+void ActiveCoordinator::end_session(LinkId link, LinkLoss loss) {
   view_requests_.erase(link);
   merge_requests_.erase(link);
   admin_links_.erase(link);
@@ -357,15 +352,13 @@ void ActiveCoordinator::handle_link_down(LinkId link, LinkLoss loss) {
   publisher_.remove_subscriber(link);
 }
 
-void ActiveCoordinator::disconnect_link(LinkId link) {
-  handle_link_down(link, LinkLoss::closed);
-  links_.close_link(link);
+void ActiveCoordinator::dismiss_node(LinkId link_id, const RedirectNode& message) {
+  end_session(link_id, LinkLoss::closed);
+  if (Link* link = links_.find(link_id)) link->send(message);
 }
 
-void ActiveCoordinator::disconnect_all() {
-  while (!node_links_.empty()) disconnect_link(node_links_.begin()->second);
-  while (!view_requests_.empty()) disconnect_link(view_requests_.begin()->first);
-  while (!admin_links_.empty()) disconnect_link(*admin_links_.begin());
+void ActiveCoordinator::close_admin_links() {
+  for (const LinkId link : std::exchange(admin_links_, {})) links_.close_link(link);
 }
 
 void ActiveCoordinator::handle_message(LinkId link, NodeId node, const OpenChannel& message) {
@@ -621,9 +614,9 @@ void ActiveCoordinator::advance_time() {
   std::vector<LinkId> dropped_links;
   for (const auto& [node, link_id] : node_links_) {
     const Link* link = links_.find(link_id);
-    if (link == nullptr || link->get_queued_size() > max_queued_size) dropped_links.push_back(link_id);
+    if (link != nullptr && link->get_queued_size() > max_queued_size) dropped_links.push_back(link_id);
   }
-  for (const LinkId link : dropped_links) disconnect_link(link);
+  for (const LinkId link : dropped_links) dismiss_node(link);
   update_suspicions();
   registry_.check_timeouts();
   if (is_store_verified()) record_verification();
@@ -647,7 +640,9 @@ void ActiveCoordinator::complete_recovery() {
   recovery_.reset();
   registry_.start_grace_period();
   if (!snapshot) return;
-  disconnect_all();
+  while (!node_links_.empty()) dismiss_node(node_links_.begin()->second);
+  while (!view_requests_.empty()) dismiss_node(view_requests_.begin()->first);
+  close_admin_links();
   waiting_replies_.clear();
   admin_replies_.clear();
   const bool is_same_cluster = snapshot->version.cluster_id == base_version_.cluster_id;

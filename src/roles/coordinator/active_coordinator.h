@@ -15,6 +15,9 @@
 
 namespace tracksplit {
 
+/// A node that falls this far behind the directory loses its session.
+inline constexpr size_t max_queued_size = size_t{256} << 20;
+
 /// One period of leadership. It turns the nodes' messages into changes of the ClusterState, hands those to
 /// the store in batches, and publishes each batch once it is committed.
 class ActiveCoordinator {
@@ -24,14 +27,15 @@ class ActiveCoordinator {
                     CoordinatorCounters& counters, const DirectoryUpdate& stored_snapshot,
                     const MonitorOptions& monitor_options, const std::vector<StoreWrite>& stored_entries,
                     ViewSigner signer, bool is_first_leader);
-  /// Closes the links of all nodes, which then look for the next leader.
   ~ActiveCoordinator();
   ActiveCoordinator(const ActiveCoordinator&) = delete;
   ActiveCoordinator& operator=(const ActiveCoordinator&) = delete;
 
   void handle_registration(Link& link, const RegisterNode& registration);
   void handle_frame(Link& link, const Frame& frame);
-  void handle_link_down(LinkId link, LinkLoss loss);
+  /// Forgets what has arrived on `link`.
+  void end_session(LinkId link, LinkLoss loss);
+  bool is_subscribed(LinkId link) const { return publisher_.get_subscribers().contains(link); }
 
   bool has_changes() const {
     return !recovery_ && (!is_serving_ || state_.has_changes() ||
@@ -66,8 +70,9 @@ class ActiveCoordinator {
   bool may_have_missing_config(const RegisterNode& registration) const;
   void handle_view_frame(Link& link, const Frame& frame);
   void reject_link(Link& link, std::string rejection);
-  void disconnect_link(LinkId link);
-  void disconnect_all();
+  /// Ends the session of a node, and tells the node.
+  void dismiss_node(LinkId link, const RedirectNode& message = {});
+  void close_admin_links();
   void handle_message(LinkId link, NodeId node, const OpenChannel& message);
   void handle_message(LinkId link, NodeId node, const ReportChannel& message);
   void handle_message(LinkId link, NodeId node, const ReportTimelineEnd& message);

@@ -11,6 +11,12 @@
 #include "roles/coordinator/pipelines/pipeline_validation.h"
 
 namespace tracksplit {
+namespace {
+
+/// Per loop iteration. One of these can cost milliseconds, and heartbeats and commits run between iterations.
+constexpr size_t max_registration_count = 8;
+
+}  // namespace
 
 class Coordinator::Impl {
  public:
@@ -29,8 +35,9 @@ class Coordinator::Impl {
             {.on_elected = [this](const std::vector<StoreWrite>& entries) { activate_coordinator(entries); },
              .take_writes = [this] { return active_->take_writes(); },
              .on_committed = [this] { handle_commit(); },
-             .on_leadership_lost = [this] { active_.reset(); },
-             .on_observed = [this] { answer_registrations(); }}) {
+             .on_leadership_lost = [this] { deactivate_coordinator(); },
+             .on_observed = [this] { record_leader_address(); }}),
+        registration_timer_(runtime.create_timer([this] { answer_registrations(); })) {
     for (const PipelineConfig& pipeline : options_.policy.pipelines) validate_pipeline(pipeline);
   }
 
@@ -82,12 +89,37 @@ class Coordinator::Impl {
         ClusterEvent{.type = event_types::coordinator_elected,
                      .node = options_.node.name,
                      .text = fmt::format("coordinator {:?} is active", options_.node.name)});
-    answer_registrations();
+    announce_leader(election_.get_revision(), "");
+  }
+
+  void deactivate_coordinator() {
+    active_.reset();
+    registrations_.clear();
+    announce_leader(0, "");
+  }
+
+  void record_leader_address() {
+    if (const std::string address = election_.get_live_leader_address(); !address.empty())
+      announce_leader(0, address);
+  }
+
+  void announce_leader(int64_t revision, const std::string& leader_address) {
+    if (revision == leader_revision_ && leader_address == leader_address_) return;
+    leader_revision_ = revision;
+    leader_address_ = leader_address;
+    for (const auto& [link_id, serial] : session_serials_) {
+      if (Link* link = links_.find(link_id)) send_notice(*link);
+    }
+  }
+
+  void send_notice(Link& link) const {
+    link.send(
+        CoordinatorNotice{session_serials_.at(link.get_id()), leader_revision_, address_, leader_address_});
   }
 
   void handle_commit() {
     active_->handle_commit();
-    answer_registrations();
+    schedule_registrations({});
     commit_changes();
   }
 
@@ -96,11 +128,24 @@ class Coordinator::Impl {
   }
 
   void handle_frame(Link& link, const Frame& frame) {
-    if (frame.type == RegisterNode::type) {
+    if (frame.type == ResetSession::type) {
+      if (link.get_queued_size() > max_queued_size)
+        throw ProtocolError(
+            fmt::format("the node has over max_queued_size={} unread bytes", max_queued_size));
+      session_serials_[link.get_id()] = decode<ResetSession>(frame.body).serial;
+      forget_session(link.get_id(), LinkLoss::closed);
+      send_notice(link);
+    } else if (frame.type == RegisterNode::type) {
       auto registration = decode<RegisterNode>(frame.body);
       link.get_permissions().require_role(registration.node.role);
-      registrations_[link.get_id()] = std::move(registration);
-      answer_registrations();
+      // The node is about to receive the notice that this coordinator is a standby.
+      if (!active_) return;
+      if (active_->is_subscribed(link.get_id())) {
+        active_->handle_registration(link, registration);
+      } else {
+        registrations_[link.get_id()] = std::move(registration);
+        schedule_registrations({});
+      }
     } else if (frame.type == AdminRequest::type && !link.get_permissions().allows_operator_commands()) {
       link.send(AdminReply{AdminOutcome::invalid_request,
                            "this command needs the operator's credentials, not a node's"});
@@ -112,28 +157,39 @@ class Coordinator::Impl {
     commit_changes();
   }
 
-  /// A silent link is closed too, so that a node always starts over with a registration.
+  /// A node's link outlasts a silence, whose cause may be a load to which a handshake would add.
   void handle_link_down(LinkId link, LinkLoss loss) {
-    registrations_.erase(link);
-    if (active_) active_->handle_link_down(link, loss);
-    links_.close_link(link);
+    forget_session(link, loss);
+    if (loss == LinkLoss::silent && session_serials_.contains(link)) {
+      links_.find(link)->send(RedirectNode{});
+    } else {
+      session_serials_.erase(link);
+      links_.close_link(link);
+    }
   }
 
-  /// While an election is under way, registrations wait here, so that nodes find the winner without polling.
+  void forget_session(LinkId link, LinkLoss loss) {
+    registrations_.erase(link);
+    if (active_) active_->end_session(link, loss);
+  }
+
+  void schedule_registrations(Duration delay) {
+    if (!registrations_.empty() && !registration_timer_->is_running())
+      registration_timer_->start_at(runtime_.now() + delay);
+  }
+
+  /// Registrations wait until the directory that this coordinator will serve is committed.
   void answer_registrations() {
-    const std::string leader_address = active_ ? "" : election_.get_live_leader_address();
-    if (!is_leader() && leader_address.empty() && election_.is_store_reachable()) return;
-    while (!registrations_.empty()) {
-      const auto registration = registrations_.extract(registrations_.begin());
-      Link* link = links_.find(registration.key());
-      if (link == nullptr) continue;
-      if (is_leader()) {
-        active_->handle_registration(*link, registration.mapped());
-      } else {
-        link->send(RedirectNode{.leader_address = leader_address});
-        links_.close_link(link->get_id());
+    for (size_t count = 0; is_leader() && !registrations_.empty(); ++count) {
+      if (count == max_registration_count) {
+        schedule_registrations(1us);
+        break;
       }
+      const auto registration = registrations_.extract(registrations_.begin());
+      if (Link* link = links_.find(registration.key()))
+        active_->handle_registration(*link, registration.mapped());
     }
+    commit_changes();
   }
 
   Runtime& runtime_;
@@ -142,7 +198,13 @@ class Coordinator::Impl {
   LinkPool links_;
   std::string address_;
   LeaderElection election_;
+  /// The links of nodes, each with the serial of its latest ResetSession.
+  std::map<LinkId, uint64_t> session_serials_;
+  /// As last announced; see CoordinatorNotice.
+  int64_t leader_revision_ = 0;
+  std::string leader_address_;
   std::map<LinkId, RegisterNode> registrations_;
+  std::unique_ptr<Timer> registration_timer_;
   std::optional<ActiveCoordinator> active_;
 };
 

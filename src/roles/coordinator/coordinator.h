@@ -25,7 +25,8 @@ struct CoordinatorOptions {
 };
 
 /// One of the coordinators. The one that holds the store's leader record admits channels, places replicas and
-/// publishes the directory; the others redirect nodes to it, and take over when it stops renewing the record.
+/// publishes the directory; the others keep their links to the nodes, and take over when it stops renewing
+/// the record.
 class Coordinator final : public Service {
  public:
   /// Throws std::invalid_argument for an invalid pipeline.

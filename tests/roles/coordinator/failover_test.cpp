@@ -85,6 +85,87 @@ TEST_F(FailoverTest, NodesReceiveOnlyWhatChangedAfterAFailover) {
   EXPECT_EQ(*sent_channels, std::set{next});
 }
 
+class ConnectionCountTest : public FailoverTest {
+ protected:
+  void SetUp() override {
+    FailoverTest::SetUp();
+    for (int index = 0; index < 200; ++index) add_node({.role = Role::edge});
+    wait_for_nodes();
+    simulation_.get_network().add_frame_observer(
+        [counts = counts_](const SimulatedRuntime&, const SimulatedRuntime&, const Frame& frame) {
+          if (frame.type == Hello::type) ++counts->hello_count;
+          if (frame.type == DirectoryUpdate::type && !decode<DirectoryUpdate>(frame.body).channels.empty())
+            ++counts->channel_update_count;
+        });
+  }
+
+  void expect_sessions_without_handshakes() {
+    for (const TestNode& node : nodes_) EXPECT_TRUE(node.directory->is_coordinator_reachable());
+    EXPECT_EQ(counts_->hello_count, 0);
+    EXPECT_EQ(counts_->channel_update_count, 0);
+  }
+
+  struct Counts {
+    int hello_count = 0;
+    int channel_update_count = 0;
+  };
+  std::shared_ptr<Counts> counts_ = std::make_shared<Counts>();
+};
+
+TEST_F(ConnectionCountTest, FailoverCostsNoHandshakeAndNoSnapshot) {
+  TestCoordinator& old_leader = get_leader();
+  old_leader.host.pause();
+  expect_unchanged_views(1200ms);
+  expect_sessions_without_handshakes();
+  old_leader.host.resume();
+  expect_unchanged_views(5s);
+  expect_sessions_without_handshakes();
+}
+
+TEST_F(ConnectionCountTest, PauseOfAllCoordinatorsCostsNoHandshakeAndNoSnapshot) {
+  for (TestCoordinator& node : coordinators_) node.host.pause();
+  simulation_.run_for(1500ms);
+  for (TestCoordinator& node : coordinators_) node.host.resume();
+  expect_unchanged_views(5s);
+  expect_sessions_without_handshakes();
+}
+
+TEST_F(FailoverTest, SilentNodeRegistersAgainOnItsLink) {
+  edge_->host.pause();
+  simulation_.run_for(3s);
+  EXPECT_EQ(get_view().find_node(edge_->entry.id)->state, NodeState::down);
+  const ChannelId id = start_channel("next");
+  edge_->host.resume();
+  simulation_.run_for(100ms);
+  EXPECT_EQ(get_view().find_node(edge_->entry.id)->state, NodeState::up);
+  EXPECT_EQ(edge_->directory->get_channels().at(id).state, ChannelState::live);
+}
+
+TEST_F(FailoverTest, NodeThatListsOnlyAStandbyFindsTheLeader) {
+  const auto standby = std::ranges::find_if(
+      coordinators_, [](const TestCoordinator& node) { return !node.coordinator->is_leader(); });
+  coordinator_addresses_ = {standby->coordinator->get_address()};
+  const TestNode& edge = add_node({.role = Role::edge});
+  simulation_.run_for(200ms);
+  EXPECT_TRUE(edge.directory->is_coordinator_reachable());
+  kill_coordinator(get_leader());
+  simulation_.run_for(1500ms);
+  EXPECT_TRUE(edge.directory->is_coordinator_reachable());
+}
+
+TEST_F(FailoverTest, NewLeaderDeclaresNoNodeDownWhileNodesKeepArriving) {
+  std::vector<TestNode*> edges;
+  for (int index = 0; index < 12; ++index) edges.push_back(&add_node({.role = Role::edge}));
+  wait_for_nodes();
+  get_leader().host.pause();
+  for (TestNode* edge : edges) edge->host.pause();
+  for (TestNode* edge : edges) {
+    expect_unchanged_views(600ms);
+    edge->host.resume();
+  }
+  expect_unchanged_views(3s);
+}
+
 TEST_F(FailoverTest, DeposedLeaderClosesTheLinkOfAPendingAdminRequest) {
   TestCoordinator& old_leader = get_leader();
   // The fixture's mergers never report the result of a parameter change.

@@ -1,6 +1,7 @@
 #include "roles/coordinator/metadata/directory_publisher.h"
 
 #include "adapters/directory/control_link.h"
+#include "adapters/directory/view_history.h"
 #include "roles/coordinator/cluster_state.h"
 
 namespace tracksplit {
@@ -28,7 +29,7 @@ bool is_needed_by_processor(NodeId processor, const NodeEntry& node) {
 }  // namespace
 
 DirectoryPublisher::DirectoryPublisher(LinkPool& links, DirectoryUpdate snapshot, ViewSigner signer)
-    : links_(links), signer_(std::move(signer)), changes_(Changes{snapshot.version}) {
+    : links_(links), signer_(std::move(signer)) {
   signature_ = signer_.sign_update(snapshot, {snapshot.blocks.begin(), snapshot.blocks.end()});
   view_.apply_update(std::move(snapshot));
 }
@@ -47,10 +48,9 @@ void DirectoryPublisher::add_subscriber(Link& link, const RegisterNode& registra
   const auto send_config = [&](const ChannelEntry& channel) {
     if (needs_config(subscriber, channel)) link.send(ChannelConfigNotice{channel.id, *channel.config});
   };
-  if (registration.has_configs && changes_ && registration.version == changes_->base_version) {
-    DirectoryUpdate update = make_update(*changes_);
-    std::ranges::for_each(update.channels, send_config);
-    return link.send(EncodedDirectoryUpdate{{encode_without_configs(std::move(update), signature_)}});
+  if (std::optional<DirectoryUpdate> delta = make_delta(registration)) {
+    std::ranges::for_each(delta->channels, send_config);
+    return link.send(EncodedDirectoryUpdate{{encode_without_configs(*std::move(delta), signature_)}});
   }
   for (const auto& [id, channel] : view_.get_channels()) send_config(channel);
   if (encoded_snapshot_.empty())
@@ -99,25 +99,41 @@ void DirectoryPublisher::publish(const DirectoryUpdate& update) {
 }
 
 void DirectoryPublisher::record_changes(const DirectoryUpdate& update) {
-  if (!changes_) return;
-  for (const NodeEntry& node : update.nodes) changes_->nodes.insert(node.id);
-  for (const ChannelEntry& channel : update.channels) changes_->channels.insert(channel.id);
-  changes_->nodes.insert(update.removed_nodes.begin(), update.removed_nodes.end());
-  changes_->channels.insert(update.removed_channels.begin(), update.removed_channels.end());
-  const bool is_larger_than_snapshot = changes_->nodes.size() + changes_->channels.size() >
-                                       view_.get_nodes().size() + view_.get_channels().size();
-  if (is_larger_than_snapshot || update.is_snapshot || !update.blocks.empty() ||
-      !update.removed_blocks.empty())
-    changes_.reset();
+  if (update.is_snapshot || !update.blocks.empty() || !update.removed_blocks.empty()) {
+    history_.clear();
+    history_size_ = 0;
+    return;
+  }
+  Changes& changes = history_.emplace_back(
+      Changes{view_.get_version().number, update.removed_nodes, update.removed_channels});
+  for (const NodeEntry& node : update.nodes) changes.nodes.push_back(node.id);
+  for (const ChannelEntry& channel : update.channels) changes.channels.push_back(channel.id);
+  history_size_ += changes.get_size();
+  while (history_size_ > view_.get_nodes().size() + view_.get_channels().size()) {
+    history_size_ -= history_.front().get_size();
+    history_.pop_front();
+  }
 }
 
-DirectoryUpdate DirectoryPublisher::make_update(const Changes& changes) const {
+std::optional<DirectoryUpdate> DirectoryPublisher::make_delta(const RegisterNode& registration) const {
+  const ViewVersion seen = registration.version;
+  const auto first = std::ranges::find(history_, seen.number, &Changes::previous_version_number);
+  if (!registration.has_configs || seen.cluster_id != view_.get_version().cluster_id ||
+      (first == history_.end() && seen != view_.get_version()) ||
+      registration.branch_id != ViewHistory(view_).get_branch_id())
+    return std::nullopt;
+  std::set<NodeId> nodes;
+  std::set<ChannelId> channels;
+  for (auto changes = first; changes != history_.end(); ++changes) {
+    nodes.insert(changes->nodes.begin(), changes->nodes.end());
+    channels.insert(changes->channels.begin(), changes->channels.end());
+  }
   DirectoryUpdate update = make_empty_update();
-  for (const NodeId id : changes.nodes) {
+  for (const NodeId id : nodes) {
     const NodeEntry* node = view_.find_node(id);
     node != nullptr ? update.nodes.push_back(*node) : update.removed_nodes.push_back(id);
   }
-  for (const ChannelId id : changes.channels) {
+  for (const ChannelId id : channels) {
     const ChannelEntry* channel = view_.find_channel(id);
     channel != nullptr ? update.channels.push_back(*channel) : update.removed_channels.push_back(id);
   }

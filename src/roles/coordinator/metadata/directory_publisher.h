@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "adapters/directory/directory_view.h"
@@ -29,15 +30,18 @@ class DirectoryPublisher {
   void publish(const DirectoryUpdate& update);
 
  private:
-  /// The entries that have changed since this coordinator took over.
+  /// The entries that one update has changed.
   struct Changes {
-    ViewVersion base_version;
-    std::set<NodeId> nodes;
-    std::set<ChannelId> channels;
+    uint64_t previous_version_number = 0;
+    std::vector<NodeId> nodes;
+    std::vector<ChannelId> channels;
+
+    size_t get_size() const { return 1 + nodes.size() + channels.size(); }
   };
 
   void record_changes(const DirectoryUpdate& update);
-  DirectoryUpdate make_update(const Changes& changes) const;
+  /// Returns the delta from the node's view to the current one, if `history_` covers it.
+  std::optional<DirectoryUpdate> make_delta(const RegisterNode& registration) const;
   /// Returns an update of the current version without entries.
   DirectoryUpdate make_empty_update() const;
 
@@ -47,8 +51,10 @@ class DirectoryPublisher {
   std::string signature_;
   /// The encoded snapshot of `view_`, or empty until a subscriber needs it.
   Bytes encoded_snapshot_;
-  /// Spares every node a snapshot after a failover. Dropped once it saves nothing.
-  std::optional<Changes> changes_;
+  /// The latest updates, which spare a node the snapshot after a failover or an interrupted session. They are
+  /// together no larger than the directory.
+  std::deque<Changes> history_;
+  size_t history_size_ = 0;
   std::map<LinkId, Subscriber> subscribers_;
 };
 

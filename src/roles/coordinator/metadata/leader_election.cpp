@@ -73,7 +73,7 @@ void LeaderElection::start_request() {
   } else if (phase_ != Phase::standby) {
     if (loaded_contents_) start_leading();
     is_commit_requested_ = false;
-    transaction_ = {record_.revision, make_leader_value(), {}};
+    transaction_ = {record_.revision, make_leader_value(), {}, record_.value};
     if (phase_ == Phase::leading) transaction_.writes = handlers_.take_writes();
     send_transaction();
   } else {
@@ -165,7 +165,8 @@ void LeaderElection::step_down(std::string_view reason) {
 void LeaderElection::complete_resignation() {
   if (phase_ == Phase::standby) return on_resigned_();
   step_down("draining");
-  store_.commit({record_.revision, "", {}}, guard_handler([this](const auto&) { on_resigned_(); }));
+  store_.commit({record_.revision, "", {}, record_.value},
+                guard_handler([this](const auto&) { on_resigned_(); }));
 }
 
 std::string LeaderElection::make_leader_value() {

@@ -35,6 +35,8 @@ class LeaderElection {
   /// The address of another coordinator that has renewed the record recently, or empty.
   std::string get_live_leader_address() const;
   bool is_store_reachable() const;
+  /// Of the leader record, as last read or written.
+  int64_t get_revision() const { return record_.revision; }
   /// Another coordinator has written the record while this process has run.
   bool has_observed_leader() const { return has_observed_leader_; }
 

@@ -12,7 +12,7 @@ namespace {
 
 /// A node whose link was reset reconnects well within this time.
 constexpr Duration down_delay = 5 * control_timing.heartbeat_interval;
-/// Covers the silence timeout after which nodes leave a paused coordinator, and their search for this one.
+/// Nodes have links to a standby before its election. This covers the handshakes after a restart.
 constexpr Duration grace_period = control_timing.get_reply_timeout();
 /// A lost merger's entry stays this long, so that operators and other nodes see it.
 constexpr Duration lost_entry_lifetime = 1min;
@@ -90,6 +90,9 @@ std::optional<std::string> NodeRegistry::register_node(NodeEntry node, Duration 
     state_.record_event(make_node_event(event_types::node_drained, node, "has drained, and exits"));
   if (previous != nullptr && previous->state == NodeState::down)
     state_.get_status(node.id).return_time = state_.now();
+  // While the known nodes are still arriving, the absence of another one shows nothing.
+  if (is_in_grace_period() && previous != nullptr && !state_.get_status(node.id).start_time)
+    grace_end_time_ = std::max(grace_end_time_, state_.now() + down_delay);
   node.is_avoided = previous != nullptr && previous->is_avoided;
   state_.put_node(node);
   if (!std::exchange(state_.get_status(node.id).is_connected, true))

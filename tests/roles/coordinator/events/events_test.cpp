@@ -319,44 +319,6 @@ TEST_F(EventsTest, RefusalOfACoordinatorThatFailsAtOnceHasAnEvent) {
   EXPECT_THAT(list_events(channel_refused), SizeIs(1));
 }
 
-TEST_F(EventsTest, ReportToACoordinatorOfAnEarlierReleaseIsNotRepeated) {
-  uint16_t protocol_version = 3;
-  size_t registration_count = 0;
-  std::set<std::string> reported_names;
-  std::set<std::string> repeated_names;
-  std::unique_ptr<Connection> connection;
-  const auto handle_frame = [&](const Frame& frame) {
-    dispatch_frame<RegisterNode>(frame, [&](const RegisterNode&) {
-      ++registration_count;
-      connection->send(DirectoryUpdate{.version = {1, 1}, .is_snapshot = true});
-    });
-    dispatch_frame<ReportActivity>(frame, [&](const ReportActivity& report) {
-      for (const auto& [name, cause, count] : report.refusals) reported_names.insert(name);
-    });
-    dispatch_frame<RepeatActivity>(frame, [&](const RepeatActivity& report) {
-      for (const auto& [name, cause, count] : report.refusals) repeated_names.insert(name);
-    });
-  };
-  const auto listener =
-      simulation_.add_host("coordinator").listen("coordinator:1", [&](std::unique_ptr<Connection> accepted) {
-        connection = std::move(accepted);
-        connection->set_handlers({.on_frame = handle_frame, .on_close = [](const std::string&) {}});
-        connection->send(Hello{.node = NodeId{1}, .version = protocol_version});
-      });
-  coordinator_addresses_ = {"coordinator:1"};
-  TestNode& ingest = add_node({.role = Role::ingest});
-  for (const std::string name : {"earlier", "current"}) {
-    ingest.refusals = {{name, RefusalCause::unusable_stream}};
-    ASSERT_TRUE(simulation_.run_until([&] { return reported_names.contains(name); }, 5s));
-    protocol_version = peer_protocol_version;
-    registration_count = 0;
-    connection.reset();
-    ASSERT_TRUE(simulation_.run_until([&] { return registration_count > 0; }, 5s));
-    simulation_.run_for(100ms);
-  }
-  EXPECT_THAT(repeated_names, testing::ElementsAre("current"));
-}
-
 TEST_F(EventsTest, StoredReportCountsOnceAfterAFailoverAndThatOfARestartedNodeCounts) {
   start_cluster(3);
   ingest_->refusals = {{"news", RefusalCause::unusable_stream}};

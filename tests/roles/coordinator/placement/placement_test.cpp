@@ -228,7 +228,11 @@ TEST_F(PlacementTest, ChannelWithoutQuorumKeepsItsMembers) {
 TEST_F(PlacementTest, AReportCancelsASuccessorOnlyIfAMajorityRuns) {
   start_with_channels(6, 1);
   const ChannelEntry channel = get_entry(ChannelId{1});
-  edit_report_ = [](ChannelReport& report) { report.is_started = report.channel == ChannelId{1}; };
+  // A node sends only a report that has changed.
+  edit_report_ = [serial = uint64_t{0}](ChannelReport& report) mutable {
+    report.is_started = report.channel == ChannelId{1};
+    report.session_id = ++serial;
+  };
   for (const bool has_majority : {true, false}) {
     kill_node(get_node(channel.replicas[has_majority ? 1 : 2]));
     ingest_->directory->open_channel(channel.config.value().request, {channel.id}, [](const OpenResult&) {});

@@ -1,0 +1,87 @@
+// The renewal of the leader record, on one member of the real etcd.
+
+#include "adapters/etcd/etcd_store.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "adapters/etcd/etcd_metadata.h"
+#include "app/config/default_addresses.h"
+#include "app/launcher/port_allocator.h"
+#include "app/launcher/temporary_directory.h"
+#include "base/net/event_loop.h"
+#include "base/process/child_process.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration timeout = 60s;
+
+class EtcdStoreTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    const std::string url = "http://" + endpoint_.address;
+    const std::string peer_url = "http://" + get_loopback_address(ports_.get_port("peer"));
+    etcd_.emplace(std::vector<std::string>{find_program("etcd"), "--max-txn-ops=1024",
+                                           "--data-dir=" + (directory_.get_path() / "etcd").string(),
+                                           "--listen-client-urls=" + url, "--advertise-client-urls=" + url,
+                                           "--listen-peer-urls=" + peer_url,
+                                           "--initial-advertise-peer-urls=" + peer_url,
+                                           "--initial-cluster=default=" + peer_url},
+                  directory_.get_path() / "etcd.log");
+  }
+
+  LeaderRecord commit_transaction(const StoreTransaction& transaction) {
+    std::optional<LeaderRecord> result;
+    for (const Instant end_time = loop_.now() + timeout; !result && loop_.now() < end_time;) {
+      store_.commit(transaction, [&](std::optional<LeaderRecord> record) {
+        result = std::move(record);
+        loop_.stop();
+      });
+      loop_.run();
+    }
+    return result.value();
+  }
+
+  /// Blocks the event loop until the record has a revision above that of `record`.
+  LeaderRecord wait_for_renewal(const LeaderRecord& record) {
+    LeaderRecord current = record;
+    for (Duration time{}; time < timeout && current.revision == record.revision; time += 20ms) {
+      std::this_thread::sleep_for(20ms);
+      current = standby_.read_leader(timeout);
+    }
+    return current;
+  }
+
+  TemporaryDirectory directory_;
+  PortAllocator ports_{directory_.get_path() / "ports"};
+  EtcdEndpoint endpoint_{get_loopback_address(ports_.get_port("client"))};
+  std::optional<ChildProcess> etcd_;
+  EventLoop loop_;
+  EtcdStore store_{loop_, {.endpoints = {endpoint_}, .coordinator_addresses = {"coordinator:1"}}};
+  EtcdMetadata standby_{endpoint_};
+};
+
+TEST_F(EtcdStoreTest, RenewsTheRecordOfABlockedLeaderWhichThenCommits) {
+  const LeaderRecord first = commit_transaction({0, "first"});
+  const LeaderRecord renewed = wait_for_renewal(first);
+  EXPECT_GT(renewed.revision, first.revision);
+  EXPECT_EQ(renewed.value, "first");
+  EXPECT_EQ(standby_.commit_transaction({first.revision, "standby"}, timeout).value, "first");
+  EXPECT_EQ(commit_transaction({first.revision, "second", {{"key", "value"}}, "first"}).value, "second");
+}
+
+TEST_F(EtcdStoreTest, DeposedLeaderNeitherRenewsNorCommits) {
+  const LeaderRecord first = commit_transaction({0, "first"});
+  LeaderRecord current = first;
+  while (current.value != "standby")
+    current = standby_.commit_transaction({current.revision, "standby"}, timeout);
+  std::this_thread::sleep_for(700ms);
+  EXPECT_EQ(commit_transaction({first.revision, "second", {{"key", "value"}}, "first"}).revision,
+            current.revision);
+  for (const StoreWrite& entry : standby_.read_contents().entries) EXPECT_NE(entry.key, "key");
+}
+
+}  // namespace
+}  // namespace tracksplit
