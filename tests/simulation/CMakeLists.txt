@@ -3,6 +3,7 @@ target_include_directories(tracksplit_simulation PUBLIC ${PROJECT_SOURCE_DIR}/te
 
 add_subdirectory(runtime)
 add_subdirectory(cluster)
+add_subdirectory(scenario)
 add_subdirectory(checks)
 add_subdirectory(runner)
 add_subdirectory(scale)

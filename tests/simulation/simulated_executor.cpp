@@ -30,10 +30,10 @@ void SimulatedExecutor::run_due_tasks() {
       task->run();
       const Duration cost = task->is_finished() ? task->cost : Task::slice_cost;
       task->cost -= cost;
-      const auto duration = std::chrono::round<Duration>(cost * cost_factor_);
+      const auto duration = std::chrono::round<Duration>(cost * cost_factor_ * slowdown_);
       meter_.add_busy_time(duration);
       free_time = now + duration;
-      if (const Instant due_time = free_time + task->delay; task->is_finished()) {
+      if (const Instant due_time = free_time + std::chrono::round<Duration>(task->delay * slowdown_); task->is_finished()) {
         delay_queue_.push(due_time, std::move(task));
       } else {
         unfinished_task = std::move(task);

@@ -17,6 +17,8 @@ class SimulatedExecutor final : public WorkExecutor {
   uint32_t get_core_count() const override { return static_cast<uint32_t>(cores_.size()); }
   bool is_simulated() const override { return true; }
   float measure_utilization() override;
+  /// Tasks that start from now on compute and wait `factor` times as long.
+  void set_slowdown(double factor) { slowdown_ = factor; }
 
  private:
   struct Core {
@@ -29,6 +31,7 @@ class SimulatedExecutor final : public WorkExecutor {
 
   Runtime& runtime_;
   double cost_factor_;
+  double slowdown_ = 1;
   std::vector<Core> cores_;
   RunQueue run_queue_;
   DelayQueue delay_queue_;

@@ -127,6 +127,10 @@ Instant SimulatedRuntime::read_clock() const {
   return clock_origin_ + time + time * options_.clock_drift_ppm / million;
 }
 
+std::string SimulatedRuntime::get_process_status() const {
+  return has_cpu_costs() ? R"({"cpu_us":)" + std::to_string(cpu_.get_used_time().count()) + "}" : "{}";
+}
+
 std::unique_ptr<Connection> SimulatedRuntime::connect(const std::string& address) {
   return simulation_.get_network().connect(*this, address);
 }

@@ -65,6 +65,7 @@ class SimulatedRuntime final : public Runtime {
   float get_utilization() const override { return utilization_; }
   Duration get_lag() const override { return lag_; }
   Duration get_paused_time() const override { return meter_->get_paused_time(); }
+  std::string get_process_status() const override;
   std::unique_ptr<Connection> connect(const std::string& address) override;
   /// Port 0 binds a fresh port under this host's name; any other address is bound literally.
   std::unique_ptr<Listener> listen(const std::string& address, AcceptHandler on_accept) override;

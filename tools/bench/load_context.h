@@ -12,9 +12,14 @@ struct ScenarioClock {
     return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
   }
   /// Reads the clock, unlike Runtime::now(), so that time spent on other connections counts as delay.
-  Duration now() const { return read_monotonic_clock() - origin; }
+  Duration now() const { return read_clock() - origin; }
+  Instant read_clock() const {
+    return simulated_runtime == nullptr ? read_monotonic_clock() : simulated_runtime->now();
+  }
 
   Instant origin;
+  /// If set, it supplies the time, and runs all clients.
+  Runtime* simulated_runtime = nullptr;
 };
 
 /// Where clients connect.

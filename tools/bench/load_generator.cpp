@@ -64,7 +64,8 @@ class LoadGenerator::Worker {
  public:
   Worker(const RunPlan& plan, ClusterState& cluster, HistoryTable& histories, const LoadOptions& options,
          const EventLoopOptions& loop_options)
-      : loop_(loop_options),
+      : event_loop_(options.clock.simulated_runtime == nullptr ? std::make_unique<EventLoop>(loop_options) : nullptr),
+        loop_(event_loop_ == nullptr ? *options.clock.simulated_runtime : *event_loop_),
         recorder_(plan, cluster, histories, options.timeline),
         context_{loop_,
                  recorder_,
@@ -90,9 +91,10 @@ class LoadGenerator::Worker {
   }
 
   void start() {
+    if (event_loop_ == nullptr) return;
     thread_ = std::thread([this] {
       pthread_setname_np(pthread_self(), "bench-load");
-      loop_.run();
+      event_loop_->run();
     });
   }
 
@@ -124,8 +126,9 @@ class LoadGenerator::Worker {
 
  private:
   void stop() {
-    loop_.stop();
-    if (thread_.joinable()) thread_.join();
+    if (!thread_.joinable()) return;
+    event_loop_->stop();
+    thread_.join();
   }
 
   /// Publisher faults are part of the plan, so each thread opens their bystander windows by itself.
@@ -172,7 +175,9 @@ class LoadGenerator::Worker {
                  .last_eviction_time = context_.recorder.last_eviction_time};
   }
 
-  EventLoop loop_;
+  /// Null in a simulation.
+  std::unique_ptr<EventLoop> event_loop_;
+  Runtime& loop_;
   Recorder recorder_;
   LoadContext context_;
   std::unique_ptr<Timer> progress_timer_;
@@ -210,7 +215,7 @@ LoadGenerator::LoadGenerator(const RunPlan& plan, ClusterState& cluster, const L
   const auto add_workers = [&](double core_count, EventLoopOptions loop_options) {
     if (options.credentials) loop_options.tls = options.credentials->make_tls_context(TlsUsage::client);
     const size_t first_index = impl_->workers.size();
-    const size_t count = choose_thread_count(core_count);
+    const size_t count = options.clock.simulated_runtime == nullptr ? choose_thread_count(core_count) : 1;
     for (size_t index = 0; index < count; ++index) {
       impl_->workers.push_back(
           std::make_unique<Worker>(plan, cluster, impl_->histories, options, loop_options));

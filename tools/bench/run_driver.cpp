@@ -2,8 +2,6 @@
 
 #include <unistd.h>
 
-#include <thread>
-
 #include "base/core/process_usage.h"
 #include "bench/report.h"
 
@@ -80,7 +78,7 @@ class Driver {
         hooks_.poll_cluster();
         next_poll_time_ = clock_.now() + poll_interval;
       } else {
-        std::this_thread::sleep_for(std::min(tick_interval, time - now));
+        options_.sleep_for(std::min(tick_interval, time - now));
       }
     }
   }

@@ -3,6 +3,7 @@
 // What a local run and a shard have in common: waiting for the load, progress lines and resource samples.
 
 #include <iosfwd>
+#include <thread>
 
 #include "base/security/credentials.h"
 #include "bench/run_record.h"
@@ -23,6 +24,7 @@ struct RunOptions {
   Timeline* timeline = nullptr;
   /// For a cluster that requires TLS and tokens.
   std::optional<Credentials> credentials;
+  std::function<void(Duration)> sleep_for = [](Duration duration) { std::this_thread::sleep_for(duration); };
 };
 
 struct DriverHooks {

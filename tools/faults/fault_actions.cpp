@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "faults/fault_plan.h"
+
 namespace tracksplit {
 namespace {
 
@@ -53,6 +55,10 @@ Snapshots FaultActions::take_snapshots(Cluster& cluster, const FaultSpec& spec) 
 std::vector<NodeInfo> FaultActions::start_fault(Cluster& cluster, const FaultSpec& spec,
                                                 const std::vector<NodeInfo>& targets,
                                                 const Snapshots& snapshots) {
+  if (is_condition(spec.action)) {
+    for (const NodeInfo& node : targets) set_condition(cluster, node, spec, true);
+    return targets;
+  }
   switch (spec.action) {
     case FaultAction::add: {
       std::vector<NodeInfo> added;
@@ -63,13 +69,6 @@ std::vector<NodeInfo> FaultActions::start_fault(Cluster& cluster, const FaultSpe
     }
     case FaultAction::drain:
       for (const NodeInfo& node : targets) cluster.drain_node(node.name);
-      break;
-    case FaultAction::pause:
-    case FaultAction::partition:
-    case FaultAction::slow:
-    case FaultAction::fill_disk:
-    case FaultAction::starve:
-      for (const NodeInfo& node : targets) set_condition(cluster, node, spec, true);
       break;
     default: {
       std::vector<std::string> names(targets.size());
@@ -85,6 +84,10 @@ std::vector<NodeInfo> FaultActions::end_fault(Cluster& cluster, const FaultSpec&
                                               const std::vector<NodeInfo>& targets) {
   std::vector<NodeInfo> nodes = targets;
   for (NodeInfo& node : nodes) {
+    if (is_condition(spec.action)) {
+      set_condition(cluster, node, spec, false);
+      continue;
+    }
     // Like systemd, this kills a node whose drain takes too long.
     if (spec.is_restart) cluster.kill_nodes({node.name});
     switch (spec.is_restart ? FaultAction::kill : spec.action) {
@@ -92,13 +95,6 @@ std::vector<NodeInfo> FaultActions::end_fault(Cluster& cluster, const FaultSpec&
         break;
       case FaultAction::drain:
         node = cluster.add_node(node.role, node.zone_index);
-        break;
-      case FaultAction::pause:
-      case FaultAction::partition:
-      case FaultAction::slow:
-      case FaultAction::fill_disk:
-      case FaultAction::starve:
-        set_condition(cluster, node, spec, false);
         break;
       default: {
         cluster.start_node(node.name);
@@ -145,40 +141,21 @@ void FaultActions::set_condition(Cluster& cluster, const NodeInfo& node, const F
 }
 
 void FaultActions::apply_conditions(Cluster& cluster, const NodeInfo& node) {
-  bool is_paused = false;
-  PartitionMode partition_mode = PartitionMode::none;
-  double factor = 0;
-  bool is_disk_filled = false;
-  std::optional<double> core_count;
-  std::optional<uint64_t> disk_bandwidth;
-  for (const FaultSpec* spec : conditions_[node.name]) {
-    is_paused |= spec->action == FaultAction::pause;
-    is_disk_filled |= spec->action == FaultAction::fill_disk;
-    if (spec->action == FaultAction::starve) {
-      if (spec->core_count) core_count = std::min(core_count.value_or(*spec->core_count), *spec->core_count);
-      if (spec->disk_bandwidth)
-        disk_bandwidth = std::min(disk_bandwidth.value_or(UINT64_MAX), *spec->disk_bandwidth);
-    }
-    if (spec->action == FaultAction::slow) factor = std::max(factor, spec->factor);
-    if (spec->action == FaultAction::partition) {
-      partition_mode =
-          std::max(partition_mode, spec->is_one_way ? PartitionMode::one_way : PartitionMode::two_way);
-    }
-  }
+  const NodeConditions conditions(conditions_[node.name]);
   NodeControl& control = get_control(node);
-  control.set_partition_mode(partition_mode);
-  control.set_work_slowdown(factor);
-  control.set_sync_duration(node.role == Role::merger ? std::chrono::round<Duration>(factor * 1ms) : 0us);
-  control.set_disk_bandwidth(disk_bandwidth.value_or(0));
-  if (!is_disk_filled) control.restore_disk_space();
+  control.set_partition_mode(conditions.partition_mode);
+  control.set_work_slowdown(conditions.slow_factor);
+  control.set_sync_duration(node.role == Role::merger ? std::chrono::round<Duration>(conditions.slow_factor * 1ms) : 0us);
+  control.set_disk_bandwidth(conditions.disk_bandwidth.value_or(0));
+  if (!conditions.is_disk_filled) control.restore_disk_space();
   throttles_.erase(node.name);
-  if (is_paused) return cluster.pause_node(node.name);
+  if (conditions.is_paused) return cluster.pause_node(node.name);
   cluster.resume_node(node.name);
   if (const std::vector<pid_t> process_ids = cluster.get_process_ids(node.name);
-      core_count && !process_ids.empty())
-    throttles_.try_emplace(node.name, process_ids.front(), *core_count, control.get_throttle_count());
+      conditions.core_count && !process_ids.empty())
+    throttles_.try_emplace(node.name, process_ids.front(), *conditions.core_count, control.get_throttle_count());
   // etcd makes its system calls without libc. Stopped, it is as silent to the other members as if cut off.
-  if (partition_mode != PartitionMode::none) stop_etcd_member(cluster, node);
+  if (conditions.partition_mode != PartitionMode::none) stop_etcd_member(cluster, node);
 }
 
 }  // namespace tracksplit

@@ -7,12 +7,12 @@
 #include <thread>
 
 #include "faults/fault_actions.h"
+#include "faults/fault_plan.h"
 #include "faults/target_selection.h"
 
 namespace tracksplit {
 namespace {
 
-constexpr Duration snapshot_age = 5s;
 constexpr Duration status_timeout = 500ms;
 
 Instant get_time() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
@@ -41,15 +41,8 @@ class FaultInjector::Impl {
       : specs(std::move(fault_specs)), actions(specs, merger_disk_size), random_(seed) {}
 
   void start(Instant start_time, Duration run_duration) {
-    for (size_t spec_index = 0; spec_index < specs.size(); ++spec_index) {
-      const FaultSpec& spec = specs[spec_index];
-      for (Duration at = spec.at; at <= run_duration; at += *spec.repeat_interval) {
-        occurrences_.push_back({.time = start_time + at, .spec_index = spec_index});
-        if (spec.repeat_interval.value_or(0us) <= 0us || at + *spec.repeat_interval >= run_duration) break;
-      }
-    }
-    occurrences_.sort([](const Occurrence& left, const Occurrence& right) { return left.time < right.time; });
-    for (size_t index = 0; Occurrence & occurrence : occurrences_) occurrence.index = index++;
+    for (const auto& [at, spec_index] : list_fault_occurrences(specs, run_duration))
+      occurrences_.push_back({.time = start_time + at, .spec_index = spec_index, .index = occurrences_.size()});
     unfinished_count = occurrences_.size();
     snapshot_thread_ = std::thread([this] { run_snapshots(); });
     start_thread_ = std::thread([this] { run_starts(); });
@@ -95,7 +88,7 @@ class FaultInjector::Impl {
     for (Occurrence& occurrence : occurrences_) {
       const FaultSpec& spec = specs[occurrence.spec_index];
       if (spec.action != FaultAction::rollback) continue;
-      if (!wait_until(occurrence.time - snapshot_age)) return;
+      if (!wait_until(occurrence.time - rollback_age)) return;
       try {
         occurrence.snapshots = actions.take_snapshots(*cluster, spec);
       } catch (const std::exception& error) {
@@ -121,6 +114,7 @@ class FaultInjector::Impl {
                        .error = occurrence.snapshot_error};
       if (event.error.empty() && spec.action != FaultAction::add) select_nodes(spec, event);
       occurrence.has_started = true;
+      if (event.error.empty() && handlers.prepare_event) handlers.prepare_event(event);
       perform(event, [&] {
         std::function<bool()> check_effect = actions.watch_effect(spec.action, event.nodes);
         std::vector<NodeInfo> nodes = actions.start_fault(*cluster, spec, event.nodes, occurrence.snapshots);
@@ -142,8 +136,13 @@ class FaultInjector::Impl {
 
   void run_end(FaultEvent event, Occurrence& occurrence) {
     const FaultSpec& spec = specs[event.spec_index];
-    if (!wait_until(event.time + *spec.duration)) return;
+    const Instant end_time = event.time + *spec.duration;
+    if (!wait_until(end_time - end_preparation_time)) return;
     event.phase = FaultPhase::end;
+    // Its destructor waits for the handler, after the fault has ended on time.
+    std::future<void> preparation;
+    if (handlers.prepare_event) preparation = std::async(std::launch::async, handlers.prepare_event, event);
+    if (!wait_until(end_time)) return;
     perform(event, [&] {
       occurrence.had_effect = std::exchange(occurrence.check_effect, nullptr)();
       if (!occurrence.had_effect) event.error = "its nodes did nothing that it could affect";

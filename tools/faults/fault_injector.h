@@ -30,10 +30,14 @@ struct FaultEvent {
 /// Applies a schedule of faults to a Cluster from outside the servers' logic, on its own threads.
 class FaultInjector {
  public:
-  /// Handlers run on the injector's threads, one at a time, and may block briefly.
+  static constexpr Duration end_preparation_time = 100ms;
+
+  /// Handlers run on the injector's threads.
   struct Handlers {
-    /// Optional. Runs after the targets are selected and before the fault is applied, to record what they
-    /// hold.
+    /// Optional. It may block, for example to ask the nodes what they hold, and runs concurrently with any
+    /// handler. A start waits for it. An end does not, so it is called end_preparation_time earlier.
+    std::function<void(const FaultEvent&)> prepare_event;
+    /// Optional. Runs just before the action. It and on_event run one at a time, and must not block.
     std::function<void(const FaultEvent&)> on_before_event;
     /// Runs after the action.
     std::function<void(const FaultEvent&)> on_event;

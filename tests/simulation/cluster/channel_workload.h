@@ -16,8 +16,6 @@ struct WorkloadOptions {
   int16_t priority = 0;
   /// The publisher does not retry after a refusal.
   bool may_be_refused = false;
-  /// Otherwise a refusal that is not allowed fails the run.
-  bool retries_refusal = true;
   /// A shortage may suspend and end the channel.
   bool may_be_ended = false;
   /// A viewer joins the live stream as soon as the channel is admitted.

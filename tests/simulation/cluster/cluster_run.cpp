@@ -130,11 +130,6 @@ void ClusterRun::finish_channels() {
   wait_until(is_finished, end_timeout + long_delay);
   if (!violations_.empty()) return;
   for (ChannelWorkload& workload : workloads_) workload.check_end_state();
-  const int64_t refused_count = std::ranges::count(workloads_, 0U, &ChannelWorkload::get_incarnation_count);
-  if (refused_count < plan_.min_refused_channel_count) {
-    violations_.add("missed_limit", "refused_channel_count={} is below min_refused_channel_count={}",
-                    refused_count, plan_.min_refused_channel_count);
-  }
 }
 
 RunStatistics ClusterRun::get_statistics() const {

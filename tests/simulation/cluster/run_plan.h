@@ -55,7 +55,6 @@ struct RunPlan {
   Duration fault_end_time{};
   /// Whether a gap or an added delay of over 2 s at a live viewer is a violation.
   bool forbids_stalls = false;
-  int64_t min_refused_channel_count = 0;
 };
 
 /// Without `profile`, the seed chooses one.

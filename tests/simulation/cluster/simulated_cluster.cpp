@@ -58,8 +58,8 @@ bool SimulatedCluster::is_ready() const {
   });
 }
 
-SimulatedNode& SimulatedCluster::add_node(Role role) {
-  SimulatedNode& node = create_node(role);
+SimulatedNode& SimulatedCluster::add_node(Role role, std::optional<size_t> zone_index) {
+  SimulatedNode& node = create_node(role, zone_index);
   start_node(node);
   return node;
 }
@@ -127,7 +127,7 @@ RestartOverlaps::Disks SimulatedCluster::list_merger_disks() {
   return disks;
 }
 
-SimulatedNode& SimulatedCluster::create_node(Role role) {
+SimulatedNode& SimulatedCluster::create_node(Role role, std::optional<size_t> zone_index) {
   const size_t index = list_nodes(role).size();
   HostOptions host_options = options_.host;
   host_options.clock_drift_ppm =
@@ -135,8 +135,9 @@ SimulatedNode& SimulatedCluster::create_node(Role role) {
   if (options_.cpu_cost_scale != 0) host_options.cpu_costs = get_cpu_costs(role, options_.cpu_cost_scale);
   SimulatedRuntime& host =
       simulation_.add_host(fmt::format("{}{}", host_name_prefixes.at(to_integer(role)), index), host_options);
-  SimulatedNode& node =
-      nodes_.emplace_back(SimulatedNode{role, fmt::format("zone{}", index % options_.zone_count), host});
+  const size_t zone = zone_index.value_or(index % options_.zone_count);
+  SimulatedNode& node = nodes_.emplace_back(
+      SimulatedNode{.role = role, .zone = fmt::format("zone{}", zone), .host = host, .zone_index = zone});
   wipe_node(node);
   return node;
 }

@@ -63,6 +63,7 @@ struct SimulatedNode {
   bool is_retired = false;
   /// Of the latest process, in simulated time.
   Duration start_time{};
+  size_t zone_index = 0;
 
   std::string get_peer_address() const { return host.get_name() + ":7000"; }
   std::string get_client_address() const { return host.get_name() + ":7001"; }
@@ -100,8 +101,8 @@ class SimulatedCluster {
   size_t count_wiped_replicas(ChannelId channel) const { return wiped_replicas_.count(channel); }
   bool has_restart_beside_wipe(ChannelId channel) const { return restart_overlaps_.has_overlap(channel); }
 
-  /// Creates and starts a node.
-  SimulatedNode& add_node(Role role);
+  /// Creates and starts a node, by default in the next zone of its role.
+  SimulatedNode& add_node(Role role, std::optional<size_t> zone_index = std::nullopt);
   void start_node(SimulatedNode& node);
   /// Each of these ends the process, and keeps a random prefix of its unsynced writes.
   static void kill_node(SimulatedNode& node);
@@ -115,7 +116,7 @@ class SimulatedCluster {
   void roll_back_node(SimulatedNode& node, const SimulatedData& earlier_data);
 
  private:
-  SimulatedNode& create_node(Role role);
+  SimulatedNode& create_node(Role role, std::optional<size_t> zone_index = std::nullopt);
   RestartOverlaps::Disks list_merger_disks();
   std::unique_ptr<Service> create_service(SimulatedNode& node, SimulatedProcess& process);
 

@@ -1,5 +1,5 @@
-add_library(simulation_runner OBJECT main.cpp replay_log.cpp)
-target_link_libraries(simulation_runner PUBLIC tracksplit_simulated_cluster CLI11::CLI11)
+add_library(simulation_runner OBJECT main.cpp replay_log.cpp seed_result.cpp)
+target_link_libraries(simulation_runner PUBLIC tracksplit_simulated_scenario CLI11::CLI11)
 
 add_executable(simulate)
 target_link_libraries(simulate PRIVATE simulation_runner)

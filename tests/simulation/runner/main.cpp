@@ -8,11 +8,16 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <fstream>
+#include <iostream>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "base/net/socket.h"
-#include "simulation/cluster/scenario_plan.h"
+#include "bench/report.h"
 #include "simulation/runner/replay_log.h"
+#include "simulation/runner/seed_result.h"
+#include "simulation/scenario/simulated_scenario.h"
 
 namespace tracksplit {
 namespace {
@@ -30,27 +35,28 @@ struct Arguments {
   bool runs_only_disk_losses = false;
   std::optional<FaultProfile> profile;
   std::string scenario_path;
-  uint32_t scale = 4;
-
-  RunPlan create_plan(uint64_t seed) const {
-    return scenario_path.empty() ? create_run_plan(seed, profile)
-                                 : read_scenario_plan(scenario_path, seed, scale);
-  }
-};
-
-struct SeedResult {
-  std::vector<Violation> violations;
-  std::vector<std::string> statistic_names;
-  std::vector<uint64_t> statistic_values;
+  uint32_t scale = 1;
+  std::string report_path;
 };
 
 /// One seed in its own process, so that a failed assertion is reported like any other violation.
 struct Job {
   uint64_t seed = 0;
+  std::string description;
   UniqueDescriptor result_pipe;
 };
 
-[[noreturn]] void run_seed_and_exit(const RunPlan& plan, int result_descriptor) {
+using SeedFunction = std::function<SeedResult()>;
+
+SeedResult run_plan(const RunPlan& plan) {
+  ClusterRun run(plan);
+  run.run();
+  SeedResult result{run.get_violations()};
+  for (const auto& [name, value] : run.get_statistics()) result.statistics.push_back({name, value});
+  return result;
+}
+
+[[noreturn]] void run_seed_and_exit(const SeedFunction& run_seed, int result_descriptor) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   alarm(seed_timeout_s);
   // A failed assertion logs its condition as critical, which then takes the place of the result.
@@ -58,25 +64,20 @@ struct Job {
   spdlog::set_default_logger(spdlog::stderr_logger_st("seed"));
   spdlog::set_pattern("%v");
   spdlog::set_level(spdlog::level::critical);
-  ClusterRun run(plan);
-  run.run();
-  SeedResult result{run.get_violations()};
-  for (const auto& [name, value] : run.get_statistics()) {
-    result.statistic_names.push_back(name);
-    result.statistic_values.push_back(value);
-  }
+  const SeedResult result = run_seed();
   // The result is far smaller than a pipe's capacity, so this does not wait for the parent.
   const Bytes bytes = encode_to_bytes(result);
   _exit(write(result_descriptor, bytes.data(), bytes.size()) == static_cast<ssize_t>(bytes.size()) ? 0 : 1);
 }
 
-std::pair<pid_t, Job> start_job(const RunPlan& plan) {
+std::pair<pid_t, Job> start_job(Job job, const SeedFunction& run_seed) {
   std::array<int, 2> ends{};
   check_system_call(pipe(ends.data()), "pipe");
   const UniqueDescriptor write_end(ends[1]);
   const pid_t process = check_system_call(fork(), "fork");
-  if (process == 0) run_seed_and_exit(plan, write_end.get());
-  return {process, Job{plan.seed, UniqueDescriptor(ends[0])}};
+  if (process == 0) run_seed_and_exit(run_seed, write_end.get());
+  job.result_pipe = UniqueDescriptor(ends[0]);
+  return {process, std::move(job)};
 }
 
 SeedResult read_result(const Job& job, int wait_status) {
@@ -90,6 +91,8 @@ SeedResult read_result(const Job& job, int wait_status) {
 }
 
 int run_seeds(const Arguments& arguments) {
+  std::optional<bench::Scenario> scenario;
+  if (!arguments.scenario_path.empty()) scenario = read_simulated_scenario(arguments.scenario_path, arguments.scale);
   std::map<pid_t, Job> jobs;
   RunStatistics totals;
   std::map<std::string, uint64_t> failure_counts;
@@ -98,22 +101,28 @@ int run_seeds(const Arguments& arguments) {
   while (true) {
     while (jobs.size() < arguments.job_count && started_count < arguments.seed_count &&
            failure_count < arguments.max_failure_count) {
-      const RunPlan plan = arguments.create_plan(arguments.first_seed + started_count++);
-      if (!arguments.runs_only_disk_losses || plan.faults.exceeds_durability_promise)
-        jobs.insert(start_job(plan));
+      const uint64_t seed = arguments.first_seed + started_count++;
+      if (scenario) {
+        jobs.insert(start_job({seed, "scenario=" + scenario->name}, [&] {
+          return summarize_report(run_simulated_scenario(*scenario, {seed, arguments.scale}));
+        }));
+      } else if (const RunPlan plan = create_run_plan(seed, arguments.profile);
+                 !arguments.runs_only_disk_losses || plan.faults.exceeds_durability_promise) {
+        jobs.insert(start_job({seed, describe_run_plan(plan)}, [&] { return run_plan(plan); }));
+      }
     }
     if (jobs.empty()) break;
     int wait_status = 0;
     const auto job = jobs.extract(check_system_call(wait(&wait_status), "wait"));
     const SeedResult result = read_result(job.mapped(), wait_status);
-    for (size_t index = 0; index < result.statistic_names.size(); ++index)
-      totals[result.statistic_names[index]] += result.statistic_values[index];
+    for (const auto& [name, value] : result.statistics)
+      totals[name] = name.starts_with("max_") ? std::max(totals[name], value) : totals[name] + value;
     if (result.violations.empty()) continue;
     ++failure_count;
     const Violation& violation = result.violations.front();
     ++failure_counts[violation.kind];
     fmt::print("seed {} failed: {}: {} [{}]\n", job.mapped().seed, violation.kind, violation.detail,
-               describe_run_plan(arguments.create_plan(job.mapped().seed)));
+               job.mapped().description);
     std::fflush(stdout);
   }
   fmt::print("totals: {}\n{} seeds, {} failed {}\n", totals, started_count, failure_count, failure_counts);
@@ -122,7 +131,7 @@ int run_seeds(const Arguments& arguments) {
 
 int replay_plan(const RunPlan& plan, bool logs_frames) {
   ClusterRun run(plan);
-  const ReplayLog log(run, logs_frames);
+  const ReplayLog log(run.get_simulation(), run.get_cluster(), logs_frames);
   spdlog::info("seed {}: {}", plan.seed, describe_run_plan(plan));
   run.run();
   const std::vector<Violation> violations = run.get_violations();
@@ -132,6 +141,19 @@ int replay_plan(const RunPlan& plan, bool logs_frames) {
   log_node_statuses(run);
   for (const Violation& violation : violations) fmt::print("{}: {}\n", violation.kind, violation.detail);
   return 1;
+}
+
+int replay_scenario(const Arguments& arguments) {
+  std::optional<ReplayLog> log;
+  const auto start_log = [&](SimulatedTestbed& testbed) {
+    log.emplace(testbed.get_simulation(), testbed.get_cluster(), arguments.logs_frames);
+  };
+  const nlohmann::ordered_json report =
+      run_simulated_scenario(read_simulated_scenario(arguments.scenario_path, arguments.scale),
+                             {*arguments.replayed_seed, arguments.scale, start_log});
+  if (!arguments.report_path.empty()) std::ofstream(arguments.report_path) << report.dump(2) << '\n';
+  bench::print_report_summary(report, std::cout);
+  return report["passed"] == true ? 0 : 1;
 }
 
 }  // namespace
@@ -168,10 +190,13 @@ int main(int argument_count, char** argument_values) try {
   auto* replay =
       app.add_option("--replay", arguments.replayed_seed, "Run only this seed, with the logs of all nodes");
   app.add_flag("--frames", arguments.logs_frames, "Also log every message")->needs(replay);
+  app.add_option("--report", arguments.report_path, "Write the benchmark's report to this file")
+      ->needs(replay, scenario);
   CLI11_PARSE(app, argument_count, argument_values);
-  return arguments.replayed_seed
-             ? tracksplit::replay_plan(arguments.create_plan(*arguments.replayed_seed), arguments.logs_frames)
-             : tracksplit::run_seeds(arguments);
+  if (!arguments.replayed_seed) return tracksplit::run_seeds(arguments);
+  if (!arguments.scenario_path.empty()) return tracksplit::replay_scenario(arguments);
+  return tracksplit::replay_plan(tracksplit::create_run_plan(*arguments.replayed_seed, arguments.profile),
+                                 arguments.logs_frames);
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());
   return 2;

@@ -102,13 +102,13 @@ void log_entry(NodeId, ChannelId channel, LogIndex index, const LogEntry& entry)
 
 }  // namespace
 
-ReplayLog::ReplayLog(ClusterRun& run, bool logs_frames) {
+ReplayLog::ReplayLog(Simulation& simulation, SimulatedCluster& cluster, bool logs_frames) {
   auto formatter = std::make_unique<spdlog::pattern_formatter>();
-  formatter->add_flag<SimulationFlag>('*', &run.get_simulation()).set_pattern("%* %L %v");
+  formatter->add_flag<SimulationFlag>('*', &simulation).set_pattern("%* %L %v");
   spdlog::set_formatter(std::move(formatter));
   spdlog::set_level(spdlog::level::debug);
-  run.get_cluster().add_entry_observer(log_entry);
-  if (logs_frames) run.get_simulation().get_network().add_frame_observer(log_frame);
+  cluster.add_entry_observer(log_entry);
+  if (logs_frames) simulation.get_network().add_frame_observer(log_frame);
 }
 
 ReplayLog::~ReplayLog() { spdlog::set_pattern("%v"); }

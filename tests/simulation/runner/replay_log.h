@@ -8,7 +8,7 @@ namespace tracksplit {
 /// entries that reach a disk. With `logs_frames` it also logs every frame that a host reads.
 class ReplayLog {
  public:
-  ReplayLog(ClusterRun& run, bool logs_frames);
+  ReplayLog(Simulation& simulation, SimulatedCluster& cluster, bool logs_frames);
   ~ReplayLog();
 };
 

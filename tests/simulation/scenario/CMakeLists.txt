@@ -1,0 +1,1 @@
+add_component(simulated_scenario tracksplit_simulated_cluster)
