@@ -33,7 +33,8 @@ void SimulatedExecutor::run_due_tasks() {
       const auto duration = std::chrono::round<Duration>(cost * cost_factor_ * slowdown_);
       meter_.add_busy_time(duration);
       free_time = now + duration;
-      if (const Instant due_time = free_time + std::chrono::round<Duration>(task->delay * slowdown_); task->is_finished()) {
+      if (const Instant due_time = free_time + std::chrono::round<Duration>(task->delay * slowdown_);
+          task->is_finished()) {
         delay_queue_.push(due_time, std::move(task));
       } else {
         unfinished_task = std::move(task);

@@ -64,7 +64,8 @@ class LoadGenerator::Worker {
  public:
   Worker(const RunPlan& plan, ClusterState& cluster, HistoryTable& histories, const LoadOptions& options,
          const EventLoopOptions& loop_options)
-      : event_loop_(options.clock.simulated_runtime == nullptr ? std::make_unique<EventLoop>(loop_options) : nullptr),
+      : event_loop_(options.clock.simulated_runtime == nullptr ? std::make_unique<EventLoop>(loop_options)
+                                                               : nullptr),
         loop_(event_loop_ == nullptr ? *options.clock.simulated_runtime : *event_loop_),
         recorder_(plan, cluster, histories, options.timeline),
         context_{loop_,

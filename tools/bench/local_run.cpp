@@ -48,7 +48,9 @@ class ProcessTestbed final : public Testbed {
                                     cluster_.get_directory().string()));
   }
 
-  std::vector<NodeInfo> get_nodes(std::optional<Role> role) const override { return cluster_.get_nodes(role); }
+  std::vector<NodeInfo> get_nodes(std::optional<Role> role) const override {
+    return cluster_.get_nodes(role);
+  }
 
   std::vector<nlohmann::json> query_statuses(const std::vector<NodeInfo>& nodes,
                                              const std::string& channel) override {
@@ -93,7 +95,8 @@ class ProcessTestbed final : public Testbed {
       add_mergers_to_audit();
       notify(event);
     };
-    injector_.start(cluster_, start_time, scenario_.duration, {prepare_event, handlers.on_before_event, on_event});
+    injector_.start(cluster_, start_time, scenario_.duration,
+                    {prepare_event, handlers.on_before_event, on_event});
   }
 
   bool has_active_faults() const override { return !injector_.is_finished(); }

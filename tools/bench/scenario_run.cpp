@@ -27,20 +27,20 @@ class ScenarioRun {
     testbed_->wait_until_ready();
     poll_cluster();
     clock_.origin = clock_.read_clock() + load_setup_time;
-    load_.emplace(
-        plan_, state_,
-        LoadOptions{
-            .clock = clock_,
-            .endpoints = get_endpoints(),
-            .credentials = options_.credentials,
-            .on_acknowledgement =
-                [this](const Acknowledgement& ack) {
-                  testbed_->record_ack({ack.incarnation, ack.source, ack.sequence, ack.sequence + 1, ack.time});
-                },
-            .timeline = options_.timeline});
-    testbed_->start_faults(clock_.origin, {.prepare_event = [this](const FaultEvent&) { update_leases(); },
-                     .on_before_event = std::bind_front(&ScenarioRun::handle_before_event, this),
-                     .on_event = std::bind_front(&ScenarioRun::handle_event, this)});
+    load_.emplace(plan_, state_,
+                  LoadOptions{.clock = clock_,
+                              .endpoints = get_endpoints(),
+                              .credentials = options_.credentials,
+                              .on_acknowledgement =
+                                  [this](const Acknowledgement& ack) {
+                                    testbed_->record_ack({ack.incarnation, ack.source, ack.sequence,
+                                                          ack.sequence + 1, ack.time});
+                                  },
+                              .timeline = options_.timeline});
+    testbed_->start_faults(clock_.origin,
+                           {.prepare_event = [this](const FaultEvent&) { update_leases(); },
+                            .on_before_event = std::bind_front(&ScenarioRun::handle_before_event, this),
+                            .on_event = std::bind_front(&ScenarioRun::handle_event, this)});
     record_.usage = drive_load(plan_, *load_, clock_, options_,
                                {.poll_cluster = [this] { poll_cluster(); },
                                 .sample_usage = [this](UsageSample& sample) { sample_usage(sample); },
@@ -155,7 +155,7 @@ class ScenarioRun {
     const auto get_addresses = [this](Role role) {
       std::vector<std::string> addresses;
       std::vector<std::string> drained_addresses;
-      for (const NodeInfo& node : testbed_->get_nodes(role)) 
+      for (const NodeInfo& node : testbed_->get_nodes(role))
         (drained_names_.contains(node.name) ? drained_addresses : addresses).push_back(node.client_address);
       return addresses.empty() ? drained_addresses : addresses;
     };
@@ -258,8 +258,8 @@ class ScenarioRun {
 };
 
 /// A ControlRun. It must keep every promise too, so its violations and failures are added to `record`.
-std::vector<ChannelService> run_control(Scenario scenario, uint32_t channel_count, RunOptions options, const TestbedFactory& create_testbed,
-                                        RunRecord& record) {
+std::vector<ChannelService> run_control(Scenario scenario, uint32_t channel_count, RunOptions options,
+                                        const TestbedFactory& create_testbed, RunRecord& record) {
   options.print_line(fmt::format("control run with {} channels", channel_count));
   options.timeline = nullptr;
   uint32_t remaining_count = channel_count;
@@ -292,7 +292,9 @@ RunRecord run_scenario(const RunPlan& plan, const RunOptions& options, const Tes
   run.reset();
   check_survivor_count(
       services, starvations,
-      [&](uint32_t channel_count) { return run_control(plan.scenario, channel_count, options, create_testbed, record); },
+      [&](uint32_t channel_count) {
+        return run_control(plan.scenario, channel_count, options, create_testbed, record);
+      },
       record.measurements.violations);
   return record;
 }

@@ -145,7 +145,8 @@ void FaultActions::apply_conditions(Cluster& cluster, const NodeInfo& node) {
   NodeControl& control = get_control(node);
   control.set_partition_mode(conditions.partition_mode);
   control.set_work_slowdown(conditions.slow_factor);
-  control.set_sync_duration(node.role == Role::merger ? std::chrono::round<Duration>(conditions.slow_factor * 1ms) : 0us);
+  control.set_sync_duration(
+      node.role == Role::merger ? std::chrono::round<Duration>(conditions.slow_factor * 1ms) : 0us);
   control.set_disk_bandwidth(conditions.disk_bandwidth.value_or(0));
   if (!conditions.is_disk_filled) control.restore_disk_space();
   throttles_.erase(node.name);
@@ -153,7 +154,8 @@ void FaultActions::apply_conditions(Cluster& cluster, const NodeInfo& node) {
   cluster.resume_node(node.name);
   if (const std::vector<pid_t> process_ids = cluster.get_process_ids(node.name);
       conditions.core_count && !process_ids.empty())
-    throttles_.try_emplace(node.name, process_ids.front(), *conditions.core_count, control.get_throttle_count());
+    throttles_.try_emplace(node.name, process_ids.front(), *conditions.core_count,
+                           control.get_throttle_count());
   // etcd makes its system calls without libc. Stopped, it is as silent to the other members as if cut off.
   if (conditions.partition_mode != PartitionMode::none) stop_etcd_member(cluster, node);
 }

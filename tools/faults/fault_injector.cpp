@@ -42,7 +42,8 @@ class FaultInjector::Impl {
 
   void start(Instant start_time, Duration run_duration) {
     for (const auto& [at, spec_index] : list_fault_occurrences(specs, run_duration))
-      occurrences_.push_back({.time = start_time + at, .spec_index = spec_index, .index = occurrences_.size()});
+      occurrences_.push_back(
+          {.time = start_time + at, .spec_index = spec_index, .index = occurrences_.size()});
     unfinished_count = occurrences_.size();
     snapshot_thread_ = std::thread([this] { run_snapshots(); });
     start_thread_ = std::thread([this] { run_starts(); });

@@ -154,8 +154,7 @@ void ChannelWorkload::handle_accepted(ChannelId incarnation) {
 void ChannelWorkload::handle_publisher_end(const std::optional<Error>& error) {
   const bool is_exhausted = error && error->code == ErrorCode::capacity_exhausted;
   // Admission may refuse a new channel while nodes are down.
-  if (is_exhausted && !options_.may_be_refused && !generator_ &&
-      !is_stream_ended()) {
+  if (is_exhausted && !options_.may_be_refused && !generator_ && !is_stream_ended()) {
     spdlog::debug("publisher refused: {}", error->message);
     return admission_retry_timer_->start_at(publisher_host_.now() + 200ms);
   }

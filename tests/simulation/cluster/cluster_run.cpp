@@ -73,8 +73,7 @@ void ClusterRun::run_faults() {
                            [&workload] { workload.add_live_viewer(); });
     }
   }
-  for (const FaultSpec& fault : plan_.scripted_faults)
-    schedule_scripted_fault(simulation_, cluster_, fault, plan_.fault_end_time);
+  for (const FaultSpec& fault : plan_.scripted_faults) schedule_starvation(simulation_, cluster_, fault);
   const auto observe_cluster = [this] {
     grant_priorities();
     if (plan_.cluster.cpu_cost_scale != 0)

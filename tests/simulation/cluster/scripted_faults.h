@@ -5,9 +5,7 @@
 
 namespace tracksplit {
 
-/// Schedules a fault of a benchmark scenario, and its repetitions until `end_time`; both count from now.
-/// Throws std::invalid_argument for a fault that is not simulated.
-void schedule_scripted_fault(Simulation& simulation, SimulatedCluster& cluster, const FaultSpec& fault,
-                             Duration end_time);
+/// Starves all nodes of the fault's role, or random ones. Its time counts from now.
+void schedule_starvation(Simulation& simulation, SimulatedCluster& cluster, const FaultSpec& fault);
 
 }  // namespace tracksplit

@@ -92,7 +92,8 @@ SeedResult read_result(const Job& job, int wait_status) {
 
 int run_seeds(const Arguments& arguments) {
   std::optional<bench::Scenario> scenario;
-  if (!arguments.scenario_path.empty()) scenario = read_simulated_scenario(arguments.scenario_path, arguments.scale);
+  if (!arguments.scenario_path.empty())
+    scenario = read_simulated_scenario(arguments.scenario_path, arguments.scale);
   std::map<pid_t, Job> jobs;
   RunStatistics totals;
   std::map<std::string, uint64_t> failure_counts;
@@ -119,10 +120,14 @@ int run_seeds(const Arguments& arguments) {
       totals[name] = name.starts_with("max_") ? std::max(totals[name], value) : totals[name] + value;
     if (result.violations.empty()) continue;
     ++failure_count;
-    const Violation& violation = result.violations.front();
-    ++failure_counts[violation.kind];
-    fmt::print("seed {} failed: {}: {} [{}]\n", job.mapped().seed, violation.kind, violation.detail,
-               job.mapped().description);
+    // A scenario runs to its end, and has one violation for each kind and limit. In a profile, later ones are
+    // usually consequences.
+    for (const Violation& violation :
+         std::span(result.violations).first(scenario ? result.violations.size() : 1)) {
+      ++failure_counts[violation.kind];
+      fmt::print("seed {} failed: {}: {} [{}]\n", job.mapped().seed, violation.kind, violation.detail,
+                 job.mapped().description);
+    }
     std::fflush(stdout);
   }
   fmt::print("totals: {}\n{} seeds, {} failed {}\n", totals, started_count, failure_count, failure_counts);

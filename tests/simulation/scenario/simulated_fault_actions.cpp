@@ -6,7 +6,8 @@ ProcessState SimulatedFaultActions::get_state(const SimulatedNode& node) const {
   if (node.process == nullptr) return ProcessState::stopped;
   if (node.host.is_paused()) return ProcessState::paused;
   const auto faults = faults_.find(node.host.get_name());
-  return faults != faults_.end() && faults->second.is_draining ? ProcessState::draining : ProcessState::running;
+  return faults != faults_.end() && faults->second.is_draining ? ProcessState::draining
+                                                               : ProcessState::running;
 }
 
 SimulatedFaultActions::Snapshots SimulatedFaultActions::take_snapshots(const FaultSpec& spec) const {
@@ -71,8 +72,10 @@ void SimulatedFaultActions::drain_node(SimulatedNode& node) {
   });
 }
 
-void SimulatedFaultActions::end_process(const FaultSpec& spec, SimulatedNode& node, const Snapshots& snapshots) {
-  spec.action == FaultAction::power_loss ? SimulatedCluster::cut_power(node) : SimulatedCluster::kill_node(node);
+void SimulatedFaultActions::end_process(const FaultSpec& spec, SimulatedNode& node,
+                                        const Snapshots& snapshots) {
+  spec.action == FaultAction::power_loss ? SimulatedCluster::cut_power(node)
+                                         : SimulatedCluster::kill_node(node);
   if (const auto snapshot = snapshots.find(node.host.get_name()); snapshot != snapshots.end()) {
     cluster_.roll_back_node(node, snapshot->second);
   } else if (spec.action == FaultAction::wipe || spec.action == FaultAction::rollback) {
@@ -101,7 +104,8 @@ void SimulatedFaultActions::apply_conditions() {
   cluster_.get_metadata().is_available = coordinator_majority > 0;
   SimulatedNetwork& network = simulation_.get_network();
   for (const auto& [sender, receiver] : blocked_links) {
-    if (blocked_links_.erase({sender, receiver}) == 0) network.block(nodes[sender].host, nodes[receiver].host);
+    if (blocked_links_.erase({sender, receiver}) == 0)
+      network.block(nodes[sender].host, nodes[receiver].host);
   }
   for (const auto& [sender, receiver] : std::exchange(blocked_links_, std::move(blocked_links)))
     network.unblock(nodes[sender].host, nodes[receiver].host);
@@ -110,15 +114,18 @@ void SimulatedFaultActions::apply_conditions() {
 void SimulatedFaultActions::apply_node_conditions(SimulatedNode& node, const NodeFaults& faults,
                                                   const NodeConditions& conditions) {
   if (conditions.core_count || node.host.has_cpu_quota())
-    node.host.set_cpu_quota(conditions.core_count ? std::optional(CpuQuota{*conditions.core_count}) : std::nullopt);
+    node.host.set_cpu_quota(conditions.core_count ? std::optional(CpuQuota{*conditions.core_count})
+                                                  : std::nullopt);
   if (node.process == nullptr) return;
   conditions.is_paused ? node.host.pause() : node.host.resume();
   SimulatedProcess& process = *node.process;
-  if (process.metadata_store) process.metadata_store->set_reachable(conditions.partition_mode == PartitionMode::none);
+  if (process.metadata_store)
+    process.metadata_store->set_reachable(conditions.partition_mode == PartitionMode::none);
   if (process.executor) process.executor->set_slowdown(std::max(conditions.slow_factor, 1.0));
   if (!process.log_store) return;
   DiskOptions& disk = process.log_store->get_options() = cluster_.get_options().disk;
-  disk.min_sync_latency = std::max(disk.min_sync_latency, std::chrono::round<Duration>(conditions.slow_factor * 1ms));
+  disk.min_sync_latency =
+      std::max(disk.min_sync_latency, std::chrono::round<Duration>(conditions.slow_factor * 1ms));
   disk.max_sync_latency = std::max(disk.max_sync_latency, disk.min_sync_latency);
   disk.bytes_per_second = conditions.disk_bandwidth.value_or(disk.bytes_per_second);
   if (conditions.is_disk_filled) disk.capacity = std::min(disk.capacity, faults.filled_capacity);

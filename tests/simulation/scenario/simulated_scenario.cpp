@@ -49,7 +49,8 @@ bench::Scenario read_simulated_scenario(const std::string& path, uint32_t scale)
   return scenario;
 }
 
-nlohmann::ordered_json run_simulated_scenario(bench::Scenario scenario, const SimulatedScenarioOptions& options) {
+nlohmann::ordered_json run_simulated_scenario(bench::Scenario scenario,
+                                              const SimulatedScenarioOptions& options) {
   const bench::RunPlan plan(std::move(scenario));
   SimulatedTestbed* current_testbed = nullptr;
   const bench::RunRecord record = bench::run_scenario(

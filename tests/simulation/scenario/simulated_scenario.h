@@ -20,6 +20,7 @@ struct SimulatedScenarioOptions {
 };
 
 /// Runs `scenario` with the benchmark's load and checks, and returns the benchmark's report.
-nlohmann::ordered_json run_simulated_scenario(bench::Scenario scenario, const SimulatedScenarioOptions& options);
+nlohmann::ordered_json run_simulated_scenario(bench::Scenario scenario,
+                                              const SimulatedScenarioOptions& options);
 
 }  // namespace tracksplit

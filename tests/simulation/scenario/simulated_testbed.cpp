@@ -22,7 +22,8 @@ constexpr NetworkOptions loopback_options{.min_delay = 10us, .max_delay = 50us, 
 
 SimulatedClusterOptions make_cluster_options(const bench::Scenario& scenario, uint32_t scale) {
   const bench::ClusterSpec& spec = scenario.cluster;
-  const Config config = read_config(ConfigTable::parse_text(bench::make_node_config(scenario, ""), scenario.name));
+  const Config config =
+      read_config(ConfigTable::parse_text(bench::make_node_config(scenario, ""), scenario.name));
   SimulatedClusterOptions options{
       .zone_count = spec.zones,
       .processor_core_count = spec.processor_cores.value_or(default_processor_core_count),
@@ -70,7 +71,8 @@ void SimulatedTestbed::wait_until_ready() {
   // The condition visits every node, so it is not evaluated after every event.
   while (!cluster_.is_ready()) {
     if (simulation_.get_time() >= startup_timeout)
-      throw std::runtime_error(fmt::format("some nodes have not registered within {} s", startup_timeout / 1s));
+      throw std::runtime_error(
+          fmt::format("some nodes have not registered within {} s", startup_timeout / 1s));
     simulation_.run_for(100ms);
   }
 }
@@ -134,9 +136,11 @@ void SimulatedTestbed::start_faults(Instant start_time, FaultInjector::Handlers 
     const FaultSpec& spec = specs_[spec_index];
     const auto snapshots = std::make_shared<SimulatedFaultActions::Snapshots>();
     if (spec.action == FaultAction::rollback)
-      simulation_.schedule(delay - rollback_age, [this, &spec, snapshots] { *snapshots = actions_.take_snapshots(spec); });
+      simulation_.schedule(delay - rollback_age,
+                           [this, &spec, snapshots] { *snapshots = actions_.take_snapshots(spec); });
     const FaultEvent event{.spec_index = spec_index, .occurrence_index = unfinished_fault_count_++};
-    steps_.emplace(simulation_.get_time() + delay, [this, event, snapshots] { start_fault(event, *snapshots); });
+    steps_.emplace(simulation_.get_time() + delay,
+                   [this, event, snapshots] { start_fault(event, *snapshots); });
     ineffective_specs_.insert(spec_index);
   }
 }
@@ -155,7 +159,8 @@ void SimulatedTestbed::start_fault(FaultEvent event, const SimulatedFaultActions
   }
   ineffective_specs_.erase(event.spec_index);
   handlers_.prepare_event(event);
-  perform_event(event, [&](auto targets) { return actions_.start_fault(spec, std::move(targets), snapshots); });
+  perform_event(event,
+                [&](auto targets) { return actions_.start_fault(spec, std::move(targets), snapshots); });
   if (!spec.duration || spec.action == FaultAction::add) {
     --unfinished_fault_count_;
     return;
@@ -171,7 +176,8 @@ void SimulatedTestbed::start_fault(FaultEvent event, const SimulatedFaultActions
 }
 
 void SimulatedTestbed::perform_event(
-    FaultEvent& event, const std::function<SimulatedFaultActions::Nodes(SimulatedFaultActions::Nodes)>& action) {
+    FaultEvent& event,
+    const std::function<SimulatedFaultActions::Nodes(SimulatedFaultActions::Nodes)>& action) {
   event.time = client_host_.now();
   handlers_.on_before_event(event);
   SimulatedFaultActions::Nodes targets;
@@ -193,7 +199,8 @@ void SimulatedTestbed::audit_entry(NodeId node, ChannelId channel, LogIndex inde
   const auto [known, is_new] = node_indexes_.try_emplace(node);
   if (is_new) {
     const std::deque<SimulatedNode>& nodes = cluster_.get_nodes();
-    known->second = std::ranges::find(nodes, node, [](const SimulatedNode& other) { return other.data.id; }) - nodes.begin();
+    known->second = std::ranges::find(nodes, node, [](const SimulatedNode& other) { return other.data.id; }) -
+                    nodes.begin();
   }
   audit_.add_synced_entries(known->second, channel, index, {&entry, 1}, client_host_.now());
 }
