@@ -13,6 +13,8 @@ namespace {
 constexpr Duration max_retransmission_delay = 50ms;
 /// With limited bandwidth or CPU time, a large write arrives in parts, so that its receiver sees progress.
 constexpr size_t max_segment_size = 32 * 1024;
+/// A connection adds no transfer to the queues of limited interfaces while it has this many bytes in them.
+constexpr size_t congestion_window_size = 64 * 1024;
 
 }  // namespace
 
@@ -42,9 +44,30 @@ struct SimulatedNetwork::Socket {
   /// The first `arrived_count` are readable; the others are in flight.
   std::deque<Segment> input;
   size_t arrived_count = 0;
+  /// Also counts the segments below, which come before `input` if an interface is limited.
   size_t input_size = 0;
+  std::deque<Segment> unsent;
+  std::deque<Segment> queued;
+  size_t queued_size = 0;
+  /// Changes when the queued segments are lost.
+  uint32_t queue_version = 0;
+  /// On the accepting side, in true time.
+  std::optional<Duration> handshake_end_time;
+  /// On the dialing side.
+  ConnectionPhase phase = ConnectionPhase::open;
+  Instant phase_start_time;
   FrameSplitter observer_splitter;
   bool is_observable = true;
+
+  void enter_phase(ConnectionPhase new_phase) {
+    if (std::exchange(phase, new_phase) != new_phase) phase_start_time = host->now();
+  }
+  void discard_queued_segments() {
+    unsent.clear();
+    queued.clear();
+    queued_size = 0;
+    ++queue_version;
+  }
 };
 
 class SimulatedNetwork::SimulatedConnection final : public FramedConnection {
@@ -60,6 +83,12 @@ class SimulatedNetwork::SimulatedConnection final : public FramedConnection {
       network_.request_read(*socket_);
   }
   Instant get_last_receive_time() const override { return last_receive_time_; }
+  ConnectionPhase get_phase() const override {
+    return socket_ == nullptr ? ConnectionPhase::closed : socket_->phase;
+  }
+  Instant get_last_progress_time() const override {
+    return socket_ == nullptr ? last_receive_time_ : std::max(last_receive_time_, socket_->phase_start_time);
+  }
 
   /// The process is dead: nothing more is sent or delivered.
   void detach() { std::exchange(socket_, nullptr)->connection = nullptr; }
@@ -222,6 +251,7 @@ std::unique_ptr<Connection> SimulatedNetwork::connect(SimulatedRuntime& host, co
   Socket& server = *sockets_.emplace_back(
       std::make_unique<Socket>(Socket{.id = id + 1, .host = target, .peer = &client, .address = address}));
   client.peer = &server;
+  client.enter_phase(ConnectionPhase::connecting);
   send_segment(server, {.kind = Segment::Kind::open});
   return std::make_unique<SimulatedConnection>(*this, client);
 }
@@ -251,8 +281,10 @@ void SimulatedNetwork::abort_connections(const SimulatedRuntime& host) {
 
 void SimulatedNetwork::retry_blocked_streams() {
   for (const SocketId id : std::exchange(blocked_receivers_, {})) {
-    simulation_.schedule(simulation_.get_random().draw_duration(0us, max_retransmission_delay),
-                         [this, id] { receive_segments(id); });
+    simulation_.schedule(simulation_.get_random().draw_duration(0us, max_retransmission_delay), [this, id] {
+      if (Socket* socket = find_socket(id)) transmit_segments(*socket);
+      receive_segments(id);
+    });
   }
 }
 
@@ -277,7 +309,9 @@ bool SimulatedNetwork::is_blocked(const Socket& receiver) const {
 
 void SimulatedNetwork::send_data(Socket& receiver, const Bytes& data) {
   Random& random = simulation_.get_random();
-  const bool is_segmented = options_.bytes_per_second != 0 || receiver.host->has_cpu_costs();
+  const bool is_segmented = options_.bytes_per_second != 0 || receiver.host->has_cpu_costs() ||
+                            receiver.host->get_interface_limits().is_limited() ||
+                            receiver.peer->host->get_interface_limits().is_limited();
   const size_t step = is_segmented ? std::min(data.size(), max_segment_size) : data.size();
   const size_t split_size = random.draw_boolean(options_.split_probability) ? random.draw_index(step) : 0;
   if (split_size > 0) send_segment(receiver, {.data = data.slice(0, split_size)});
@@ -287,6 +321,56 @@ void SimulatedNetwork::send_data(Socket& receiver, const Bytes& data) {
 
 void SimulatedNetwork::send_segment(Socket& receiver, Segment segment) {
   if (receiver.is_closed || receiver.is_input_ended) return;
+  receiver.is_input_ended = segment.kind == Segment::Kind::end;
+  receiver.input_size += segment.data.size();
+  const bool is_limited = receiver.host->get_interface_limits().is_limited() ||
+                          receiver.peer->host->get_interface_limits().is_limited();
+  if (receiver.unsent.empty() && receiver.queued.empty() &&
+      (!is_limited || segment.kind != Segment::Kind::data))
+    return propagate_segment(receiver, std::move(segment));
+  receiver.unsent.push_back(std::move(segment));
+  transmit_segments(receiver);
+}
+
+void SimulatedNetwork::transmit_segments(Socket& receiver) {
+  while (!receiver.unsent.empty() && receiver.queued_size < congestion_window_size) {
+    if (is_blocked(receiver)) {
+      blocked_receivers_.insert(receiver.id);
+      return;
+    }
+    // Writes that have waited share their packets.
+    size_t size = 0;
+    size_t count = 0;
+    for (; !receiver.unsent.empty() && size < max_segment_size / 2; receiver.unsent.pop_front(), ++count)
+      size += receiver.queued.emplace_back(std::move(receiver.unsent.front())).data.size();
+    receiver.queued_size += size;
+    const auto finish_transfer = [this, size, count](Socket& socket) {
+      for (size_t index = 0; index < count; ++index, socket.queued.pop_front())
+        propagate_segment(socket, std::move(socket.queued.front()));
+      socket.queued_size -= size;
+      transmit_segments(socket);
+    };
+    const SimulatedRuntime& sender = *receiver.peer->host;
+    pass_interface(
+        send_queues_[&sender], sender, receiver, size, [this, size, finish_transfer](Socket& socket) {
+          pass_interface(receive_queues_[socket.host], *socket.host, socket, size, finish_transfer);
+        });
+  }
+}
+
+void SimulatedNetwork::pass_interface(InterfaceQueue& queue, const SimulatedRuntime& host,
+                                      const Socket& receiver, size_t size,
+                                      std::function<void(Socket&)> on_passed) {
+  const Duration now = simulation_.get_time();
+  simulation_.schedule(
+      queue.add_transfer(now, size, host.get_interface_limits()) - now,
+      [this, id = receiver.id, version = receiver.queue_version, on_passed = std::move(on_passed)] {
+        Socket* socket = find_socket(id);
+        if (socket != nullptr && socket->queue_version == version) on_passed(*socket);
+      });
+}
+
+void SimulatedNetwork::propagate_segment(Socket& receiver, Segment segment) {
   Random& random = simulation_.get_random();
   Duration delay = random.draw_duration(options_.min_delay, options_.max_delay);
   // The handshake takes one and a half round trips.
@@ -295,8 +379,6 @@ void SimulatedNetwork::send_segment(Socket& receiver, Segment segment) {
     delay += random.draw_duration(0us, options_.max_spike_delay);
   delay += compute_transmission_delay(receiver, segment.data.size());
   segment.arrival_time = simulation_.get_time() + delay;
-  receiver.is_input_ended = segment.kind == Segment::Kind::end;
-  receiver.input_size += segment.data.size();
   receiver.input.push_back(std::move(segment));
   simulation_.schedule(delay, [this, id = receiver.id] { receive_segments(id); });
 }
@@ -318,6 +400,7 @@ void SimulatedNetwork::send_reset(Socket& receiver) {
                                 ? simulation_.get_random().draw_integer(min_count, receiver.input.size())
                                 : min_count;
   receiver.input.resize(kept_count);
+  receiver.discard_queued_segments();
   send_segment(receiver, {.kind = Segment::Kind::end, .end_reason = "connection reset by the peer"});
 }
 
@@ -326,6 +409,7 @@ void SimulatedNetwork::close_socket(Socket& socket) {
   uplinks_[socket.peer->host].cancel_transfers(socket.id);
   downlinks_[socket.host].cancel_transfers(socket.id);
   socket.input.clear();
+  socket.discard_queued_segments();
   socket.arrived_count = socket.input_size = 0;
   if (!socket.peer->is_closed) return;
   const SocketId id = socket.id;
@@ -347,7 +431,8 @@ void SimulatedNetwork::receive_segments(SocketId id) {
   }
   if (socket->arrived_count == previous_count) return;
   if (!socket->is_established && !listeners_.contains(socket->address)) return accept_socket(*socket);
-  socket->is_established = true;
+  if (!std::exchange(socket->is_established, true))
+    socket->peer->enter_phase(socket->host->has_tls() ? ConnectionPhase::handshaking : ConnectionPhase::open);
   request_read(*socket);
 }
 
@@ -360,8 +445,30 @@ void SimulatedNetwork::read_socket(SocketId id) {
   Socket* socket = find_socket(id);
   if (socket == nullptr || socket->is_closed) return;
   socket->is_read_requested = false;
-  if (socket->connection == nullptr) return accept_socket(*socket);
-  socket->connection->read_input();
+  if (socket->connection != nullptr) return socket->connection->read_input();
+  if (!socket->host->has_tls() || advance_handshake(*socket)) accept_socket(*socket);
+}
+
+bool SimulatedNetwork::advance_handshake(Socket& socket) {
+  const Duration now = simulation_.get_time();
+  if (socket.handshake_end_time && now < *socket.handshake_end_time) return false;
+  if (socket.handshake_end_time) {
+    socket.peer->enter_phase(ConnectionPhase::open);
+    return true;
+  }
+  const std::optional<Duration> duration = socket.host->start_handshake(socket.peer->is_closed);
+  if (!duration) {
+    send_segment(*socket.peer, {.kind = Segment::Kind::end, .end_reason = "the TLS handshake was refused"});
+    close_socket(socket);
+    return false;
+  }
+  // The client sends its first frame one round trip later.
+  socket.handshake_end_time = now + *duration + options_.min_delay + options_.max_delay;
+  simulation_.schedule(*socket.handshake_end_time - now, [this, id = socket.id] {
+    if (Socket* accepted = find_socket(id); accepted != nullptr && !accepted->is_closed)
+      request_read(*accepted);
+  });
+  return false;
 }
 
 void SimulatedNetwork::accept_socket(Socket& socket) {

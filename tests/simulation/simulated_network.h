@@ -20,7 +20,8 @@ struct NetworkOptions {
   double split_probability = 0.02;
   /// Bytes in flight or unread per direction. Further output stays in the connection's queue.
   size_t window_size = 1024 * 1024;
-  /// What each host can send, and what it can receive; zero is unlimited.
+  /// What each host can send, and what it can receive, in equal shares for its connections; zero is
+  /// unlimited. SimulatedRuntime::set_interface_limits gives a host one queue for all connections instead.
   uint64_t bytes_per_second = 0;
 };
 
@@ -92,12 +93,20 @@ class SimulatedNetwork {
   bool is_blocked(const Socket& receiver) const;
   void send_data(Socket& receiver, const Bytes& data);
   void send_segment(Socket& receiver, Segment segment);
+  /// Starts the segment's propagation, after which it is readable.
+  void propagate_segment(Socket& receiver, Segment segment);
+  /// Moves unsent segments into the interfaces' queues, as far as the congestion window allows.
+  void transmit_segments(Socket& receiver);
+  void pass_interface(InterfaceQueue& queue, const SimulatedRuntime& host, const Socket& receiver,
+                      size_t size, std::function<void(Socket&)> on_passed);
   Duration compute_transmission_delay(const Socket& receiver, size_t size);
   void send_reset(Socket& receiver);
   void close_socket(Socket& socket);
   void receive_segments(SocketId id);
   void request_read(Socket& socket);
   void read_socket(SocketId id);
+  /// Returns true once the handshake has ended.
+  bool advance_handshake(Socket& socket);
   void accept_socket(Socket& socket);
   void observe_data(Socket& receiver, const Bytes& data);
 
@@ -119,6 +128,8 @@ class SimulatedNetwork {
   std::set<HostPair> dial_refusals_;
   std::map<const SimulatedRuntime*, SharedBandwidth> uplinks_;
   std::map<const SimulatedRuntime*, SharedBandwidth> downlinks_;
+  std::map<const SimulatedRuntime*, InterfaceQueue> send_queues_;
+  std::map<const SimulatedRuntime*, InterfaceQueue> receive_queues_;
   std::set<SocketId> blocked_receivers_;
 };
 

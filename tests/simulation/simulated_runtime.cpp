@@ -120,6 +120,16 @@ void SimulatedRuntime::charge_cpu_time(CpuTime CpuCosts::*operation, double coun
                   std::chrono::round<CpuTime>((*options_.cpu_costs).*operation * count));
 }
 
+std::optional<Duration> SimulatedRuntime::start_handshake(bool has_peer_closed) {
+  const Duration time = simulation_.get_time();
+  SimulatedCpu& cpu = options_.has_handshake_thread ? handshake_cpu_ : cpu_;
+  if (options_.has_handshake_thread &&
+      (has_peer_closed || cpu.get_end_time() - time > max_handshake_queue_time))
+    return std::nullopt;
+  cpu.add_work(time, options_.handshake_time);
+  return cpu.get_end_time() - time;
+}
+
 Instant SimulatedRuntime::now() const { return phase_ == Phase::idle ? read_clock() : iteration_start_time_; }
 
 Instant SimulatedRuntime::read_clock() const {

@@ -2,6 +2,7 @@
 
 #include "base/net/loop_meter.h"
 #include "base/net/timer_queue.h"
+#include "simulation/network_interface.h"
 #include "simulation/random.h"
 #include "simulation/simulated_cpu.h"
 
@@ -16,6 +17,10 @@ struct HostOptions {
   Duration max_wake_delay{};
   /// With them, iterations take time and the host measures its load. Without, a test sets the load.
   std::optional<CpuCosts> cpu_costs;
+  /// The CPU time of a TLS handshake for each connection that the host accepts; zero is without TLS.
+  Duration handshake_time{};
+  /// Otherwise handshakes take the time of the event loop, which requires `cpu_costs`, and none is refused.
+  bool has_handshake_thread = true;
 };
 
 /// One machine with one event loop. It outlives the processes that a test runs on it. Callbacks must not
@@ -43,6 +48,12 @@ class SimulatedRuntime final : public Runtime {
   bool has_cpu_costs() const { return options_.cpu_costs.has_value(); }
   /// Extends the current iteration by `count` times the cost of `operation`.
   void charge_cpu_time(CpuTime CpuCosts::*operation, double count = 1);
+  /// Queues the handshake of an accepted connection. Returns the time until it ends, or nothing for a
+  /// refusal.
+  std::optional<Duration> start_handshake(bool has_peer_closed);
+  bool has_tls() const { return options_.handshake_time > 0us; }
+  void set_interface_limits(InterfaceLimits limits) { interface_limits_ = limits; }
+  const InterfaceLimits& get_interface_limits() const { return interface_limits_; }
   Duration get_charged_cpu_time() const { return cpu_.get_used_time(); }
   /// The bytes that one connection may read in an iteration.
   size_t get_read_limit() const { return read_limit_; }
@@ -116,7 +127,9 @@ class SimulatedRuntime final : public Runtime {
   Instant wait_end_time_;
   Instant probe_end_time_;
 
+  InterfaceLimits interface_limits_;
   SimulatedCpu cpu_;
+  SimulatedCpu handshake_cpu_;
   /// Each process has its own.
   std::optional<LoopMeter> meter_;
   size_t read_limit_ = SIZE_MAX;

@@ -52,6 +52,9 @@ struct FaultSpec {
   std::optional<double> core_count;
   /// The bytes per second that it lets the node write to its data directory.
   std::optional<uint64_t> disk_bandwidth;
+  /// The bytes and the packets per second that it lets the node send to other nodes.
+  std::optional<uint64_t> network_bandwidth;
+  std::optional<uint64_t> packet_rate;
 };
 
 }  // namespace tracksplit

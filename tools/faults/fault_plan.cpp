@@ -37,6 +37,8 @@ NodeConditions::NodeConditions(std::span<const FaultSpec* const> specs) {
     if (spec->action == FaultAction::starve) {
       lower_limit(core_count, spec->core_count);
       lower_limit(disk_bandwidth, spec->disk_bandwidth);
+      lower_limit(network_bandwidth, spec->network_bandwidth);
+      lower_limit(packet_rate, spec->packet_rate);
     }
     if (spec->action == FaultAction::slow) slow_factor = std::max(slow_factor, spec->factor);
     if (spec->action == FaultAction::partition) {

@@ -35,6 +35,8 @@ struct NodeConditions {
   bool is_disk_filled = false;
   std::optional<double> core_count;
   std::optional<uint64_t> disk_bandwidth;
+  std::optional<uint64_t> network_bandwidth;
+  std::optional<uint64_t> packet_rate;
 };
 
 }  // namespace tracksplit

@@ -116,6 +116,8 @@ void SimulatedFaultActions::apply_node_conditions(SimulatedNode& node, const Nod
   if (conditions.core_count || node.host.has_cpu_quota())
     node.host.set_cpu_quota(conditions.core_count ? std::optional(CpuQuota{*conditions.core_count})
                                                   : std::nullopt);
+  node.host.set_interface_limits(
+      {conditions.network_bandwidth.value_or(0), conditions.packet_rate.value_or(0)});
   if (node.process == nullptr) return;
   conditions.is_paused ? node.host.pause() : node.host.resume();
   SimulatedProcess& process = *node.process;

@@ -29,6 +29,7 @@ void scale_scenario(bench::Scenario& scenario, uint32_t scale) {
   for (bench::ScenarioFault& fault : scenario.faults) {
     fault.free_size /= scale;
     if (fault.disk_bandwidth) *fault.disk_bandwidth /= scale;
+    if (fault.network_bandwidth) *fault.network_bandwidth /= scale;
   }
   for (bench::Expectation& expectation : scenario.expectations) {
     if (expectation.key.ends_with("_count")) expectation.limit = std::floor(expectation.limit / scale);
