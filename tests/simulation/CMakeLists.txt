@@ -1,5 +1,5 @@
 add_component(simulation tracksplit_links tracksplit_storage)
-target_include_directories(tracksplit_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_include_directories(tracksplit_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests ${PROJECT_SOURCE_DIR}/tools)
 
 add_subdirectory(runtime)
 add_subdirectory(cluster)

@@ -2,7 +2,7 @@
 
 #include "base/net/loop_meter.h"
 #include "base/net/timer_queue.h"
-#include "simulation/network_interface.h"
+#include "faults/network_interface.h"
 #include "simulation/random.h"
 #include "simulation/simulated_cpu.h"
 

@@ -17,17 +17,19 @@ void stop_etcd_member(const Cluster& cluster, const NodeInfo& node) {
 }  // namespace
 
 NodeControl& FaultActions::get_control(const NodeInfo& node) {
+  // Of the starvations, only those of the network need the shim on a node that is no merger.
   const auto supports_action = [&](FaultAction action) {
     return std::ranges::any_of(specs_, [&](const FaultSpec& spec) {
+      if (action == FaultAction::starve && !spec.network_bandwidth && !spec.packet_rate) return false;
       return spec.action == action && spec.role.value_or(node.role) == node.role;
     });
   };
   const bool can_lose_power = supports_action(FaultAction::power_loss);
-  const NodeControlOptions options{.use_shim = node.role == Role::merger || can_lose_power ||
-                                               supports_action(FaultAction::partition) ||
-                                               supports_action(FaultAction::fill_disk),
-                                   .simulate_power_loss = can_lose_power,
-                                   .disk_size = node.role == Role::merger ? merger_disk_size_ : 0};
+  const NodeControlOptions options{
+      .use_shim = node.role == Role::merger || can_lose_power || supports_action(FaultAction::partition) ||
+                  supports_action(FaultAction::starve) || supports_action(FaultAction::fill_disk),
+      .simulate_power_loss = can_lose_power,
+      .disk_size = node.role == Role::merger ? merger_disk_size_ : 0};
   const std::lock_guard lock(controls_mutex_);
   return controls_.try_emplace(node.name, node, options).first->second;
 }
@@ -148,6 +150,7 @@ void FaultActions::apply_conditions(Cluster& cluster, const NodeInfo& node) {
   control.set_sync_duration(
       node.role == Role::merger ? std::chrono::round<Duration>(conditions.slow_factor * 1ms) : 0us);
   control.set_disk_bandwidth(conditions.disk_bandwidth.value_or(0));
+  control.set_network_limits(conditions.get_interface_limits());
   if (!conditions.is_disk_filled) control.restore_disk_space();
   throttles_.erase(node.name);
   if (conditions.is_paused) return cluster.pause_node(node.name);

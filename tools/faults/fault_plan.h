@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "faults/fault.h"
+#include "faults/network_interface.h"
 #include "faults/shim_control.h"
 
 namespace tracksplit {
@@ -27,6 +28,10 @@ bool is_condition(FaultAction action);
 /// The combined effect of the conditions that are active on one node.
 struct NodeConditions {
   explicit NodeConditions(std::span<const FaultSpec* const> specs);
+
+  InterfaceLimits get_interface_limits() const {
+    return {network_bandwidth.value_or(0), packet_rate.value_or(0)};
+  }
 
   bool is_paused = false;
   PartitionMode partition_mode = PartitionMode::none;

@@ -64,7 +64,7 @@ std::optional<uint64_t> NodeControl::count_effects(FaultAction action) const {
     case FaultAction::fill_disk:
       return get_count(ShimEffect::reduced_space);
     case FaultAction::starve:
-      return get_count(ShimEffect::delayed_write) + throttle_count_;
+      return get_count(ShimEffect::delayed_write) + get_count(ShimEffect::limited_send) + throttle_count_;
     case FaultAction::rollback:
       return rollback_count_;
     default:

@@ -6,6 +6,7 @@
 #include "adapters/stage/synthetic_cpu.h"
 #include "app/launcher/cluster.h"
 #include "faults/fault.h"
+#include "faults/network_interface.h"
 #include "faults/shared_memory.h"
 #include "faults/shim_control.h"
 
@@ -29,6 +30,10 @@ class NodeControl {
 
   void set_partition_mode(PartitionMode mode) { shim_->partition_mode = mode; }
   void set_sync_duration(Duration duration) { shim_->sync_duration_us = duration.count(); }
+  void set_network_limits(const InterfaceLimits& limits) {
+    shim_->network_bandwidth = limits.bytes_per_second;
+    shim_->packet_rate = limits.packets_per_second;
+  }
   void set_disk_bandwidth(uint64_t bytes_per_second) { shim_->disk_bandwidth = bytes_per_second; }
   void set_work_slowdown(double factor) { work_slowdown_->factor = factor; }
   /// Acts as if another program's file took all but `free_size` bytes. What the node frees later stays free.

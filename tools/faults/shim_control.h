@@ -21,8 +21,14 @@ enum class PartitionMode : uint8_t {
 };
 
 /// What the shim has done to its node. The counts prove that a fault took effect.
-enum class ShimEffect : uint8_t { stalled_transfer, delayed_sync, delayed_write, reduced_space };
-inline constexpr size_t shim_effect_count = 4;
+enum class ShimEffect : uint8_t {
+  stalled_transfer,
+  delayed_sync,
+  delayed_write,
+  reduced_space,
+  limited_send
+};
+inline constexpr size_t shim_effect_count = 5;
 
 /// Syncs discard the undo records of this slot. Each other slot keeps all changes since a snapshot.
 inline constexpr int unsynced_undo_slot = 0;
@@ -48,6 +54,9 @@ struct ShimHeader {
   std::atomic<int64_t> sync_duration_us;
   /// The bytes per second that writes to the data directory may take. Zero is unlimited.
   std::atomic<uint64_t> disk_bandwidth;
+  /// For everything that the node sends on the connections that are subject to partitions.
+  std::atomic<uint64_t> network_bandwidth;
+  std::atomic<uint64_t> packet_rate;
   /// The size that the data directory's file system reports, and how much of it the node's files may take, in
   /// bytes. Zero leaves each as it really is.
   std::atomic<uint64_t> disk_size;

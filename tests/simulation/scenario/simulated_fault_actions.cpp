@@ -116,8 +116,7 @@ void SimulatedFaultActions::apply_node_conditions(SimulatedNode& node, const Nod
   if (conditions.core_count || node.host.has_cpu_quota())
     node.host.set_cpu_quota(conditions.core_count ? std::optional(CpuQuota{*conditions.core_count})
                                                   : std::nullopt);
-  node.host.set_interface_limits(
-      {conditions.network_bandwidth.value_or(0), conditions.packet_rate.value_or(0)});
+  node.host.set_interface_limits(conditions.get_interface_limits());
   if (node.process == nullptr) return;
   conditions.is_paused ? node.host.pause() : node.host.resume();
   SimulatedProcess& process = *node.process;

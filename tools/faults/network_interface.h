@@ -1,8 +1,8 @@
 #pragma once
 
 #include <algorithm>
-
-#include "base/core/time.h"
+#include <chrono>
+#include <cstdint>
 
 namespace tracksplit {
 
@@ -15,11 +15,12 @@ struct InterfaceLimits {
 };
 
 /// One direction of a host's network interface: a first-in, first-out queue that all connections share, so
-/// that one connection's bulk delays the heartbeats of all others.
+/// that one connection's bulk delays the heartbeats of all others. The fault shim and the simulator share it.
 class InterfaceQueue {
  public:
   /// Queues `size` bytes of one connection, and returns when they have passed.
-  Duration add_transfer(Duration now, size_t size, const InterfaceLimits& limits) {
+  std::chrono::microseconds add_transfer(std::chrono::microseconds now, size_t size,
+                                         const InterfaceLimits& limits) {
     const size_t packet_count = std::max<size_t>((size + max_packet_size - 1) / max_packet_size, 1);
     const auto get_time = [](uint64_t count, uint64_t rate) {
       return std::chrono::nanoseconds(rate == 0 ? 0 : count * 1'000'000'000 / rate);
@@ -27,7 +28,7 @@ class InterfaceQueue {
     end_time_ = std::max<std::chrono::nanoseconds>(end_time_, now) +
                 std::max(get_time(size + packet_count * header_size, limits.bytes_per_second),
                          get_time(packet_count, limits.packets_per_second));
-    return std::chrono::ceil<Duration>(end_time_);
+    return std::chrono::ceil<std::chrono::microseconds>(end_time_);
   }
 
  private:
