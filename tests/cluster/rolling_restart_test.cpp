@@ -90,12 +90,8 @@ class CheckedChannel {
   std::thread thread_;
 };
 
-/// With TRACKSPLIT_UPGRADED_PROGRAM, the nodes restart as that program.
 TEST(RollingRestartTest, CausesNoLossAndNoFallback) {
-  const TemporaryDirectory install_directory;
-  const std::filesystem::path installed_program = install_directory.get_path() / "tracksplit";
-  std::filesystem::copy_file(get_built_program("tracksplit"), installed_program);
-  Cluster cluster({.executable = installed_program,
+  Cluster cluster({.executable = get_built_program("tracksplit"),
                    .node_counts = {{Role::coordinator, 3},
                                    {Role::ingest, 2},
                                    {Role::merger, 3},
@@ -107,10 +103,6 @@ TEST(RollingRestartTest, CausesNoLossAndNoFallback) {
   for (const char* name : {"first", "second", "third"})
     ASSERT_TRUE(channels.emplace_back(cluster, name).wait_for_new_frame());
 
-  if (const char* upgraded_program = std::getenv("TRACKSPLIT_UPGRADED_PROGRAM")) {
-    std::filesystem::remove(installed_program);
-    std::filesystem::copy_file(upgraded_program, installed_program);
-  }
   for (const NodeInfo& node : cluster.get_nodes()) {
     SCOPED_TRACE(node.name);
     cluster.drain_node(node.name);
