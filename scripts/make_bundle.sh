@@ -8,7 +8,7 @@ set -euo pipefail
 repository=$(realpath "$(dirname "$0")/..")
 build=$repository/build/release
 
-programs=("$build"/tracksplit{,-bench} "$build/libtracksplit_fault_shim.so" "$(command -v etcd)")
+programs=("$build"/tracksplit{,-bench} "$build"/libtracksplit_{fault_shim,aes_gcm}.so "$(command -v etcd)")
 if [[ ${1:-} == --synthetic ]]; then
   shift
 else

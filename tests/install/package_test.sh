@@ -17,6 +17,14 @@ grep --recursive --include=tracksplit@.service '^ExecStart=tracksplit ' root
 "$source_directory/../../scripts/make_bundle.sh" bundle
 for program in root/usr/bin/*; do ls "bundle/libexec/${program##*/}"; done
 rm -r bundle
+# The synthetic bundle has the modules that an edge loads for TLS: it runs until the timeout.
+"$source_directory/../../scripts/make_bundle.sh" --synthetic bundle
+bundle/bin/tracksplit credentials --authority authority --output credentials
+status=0
+timeout --signal INT 2 bundle/bin/tracksplit edge --name edge --credentials credentials/edge --data-directory edge \
+  --listen 127.0.0.1:0 --client-listen 127.0.0.1:0 --coordinators 127.0.0.1:1 || status=$?
+((status == 124))
+rm -r bundle
 cmake -S "$source_directory/consumer" -B consumer -G Ninja -D CMAKE_PREFIX_PATH="$PWD/root/usr"
 cmake --build consumer
 
