@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Usage: run_case.sh PROGRAM CASE_NAME [--control]
-# Runs one case as an expected failure, in its own network and PID namespaces. Exit status 77 tells CTest that the case
-# has shown its bug or cannot run here. A crash or a set-up error is a failure.
+# Usage: run_case.sh PROGRAM CASE_NAME open|fixed [--control]
+# Runs one case in its own network and PID namespaces. An open bug must show, and a fixed one must not. Exit status 77
+# tells CTest that an open bug has shown, or that the case cannot run here. A crash or a set-up error is a failure.
 set -euo pipefail
-program=$(realpath "$1") name=$2
-shift 2
+program=$(realpath "$1") name=$2 expectation=$3
+shift 3
 cd "$(dirname "$0")/../.."
 
 if ((EUID != 0 || $(nproc) < 4)); then
@@ -21,6 +21,11 @@ TMPDIR=$directory PYTHONPATH=$PWD/tests/known_issues/harness:$PWD/tests/audit \
   unshare --net --pid --mount-proc --kill-child bash -c 'ip link set lo up && "$@"; exit $?' - \
   /usr/bin/python3 -B "tests/known_issues/cases/$name.py" "$program" "$@" >"$directory/case-output" 2>&1 || status=$?
 cat "$directory/case-output"
+[[ $expectation == open ]] || exit "$status"
+if ((status == 0)); then
+  echo "the known issue has not shown: if it is fixed, add $name to fixed_cases, and delete it from README.md"
+  exit 1
+fi
 # An uncaught exception also exits with 1.
 if ((status == 1)) && ! grep -q '^Traceback' "$directory/case-output"; then
   echo "expected failure: $name has shown its bug"
