@@ -10,6 +10,8 @@ function(add_component name)
   endif()
 endfunction()
 
+set(TRACKSPLIT_EXCLUDED_TESTS "" CACHE STRING "Components whose tests are built only on request, and are not run")
+
 # Builds every source file of the current directory as the GoogleTest program <name>_test. Further arguments
 # are its dependencies, then optionally PROPERTIES and CTest properties.
 function(add_component_test name)
@@ -18,6 +20,10 @@ function(add_component_test name)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${test_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
+  if(name IN_LIST TRACKSPLIT_EXCLUDED_TESTS)
+    set_target_properties(${name}_test PROPERTIES EXCLUDE_FROM_ALL ON)
+    return()
+  endif()
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
                        PROPERTIES TIMEOUT 600 ${test_PROPERTIES})
 endfunction()

@@ -18,8 +18,5 @@ tests/app/admin/stall_alert_test.sh || status=1
 
 # clang cannot read GCC's precompiled headers, so it gets a database without them.
 cmake --preset release -B build/lint -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON >/dev/null
-run-clang-tidy-16 -p build/lint -quiet -j "$(scripts/count_jobs.sh)" "^$PWD/(src|tools|tests)/" >build/lint/clang-tidy.log 2>&1 || {
-  grep --after-context=2 --extended-regexp 'error: ' build/lint/clang-tidy.log
-  status=1
-}
+scripts/run_clang_tidy.py build/lint --jobs "$(scripts/count_jobs.sh)" || status=1
 exit "$status"
