@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/core/frame_samples.h"
+
 namespace tracksplit::bench {
 namespace {
 
@@ -97,7 +99,10 @@ std::optional<Duration> ChannelLoad::apply_outages(Duration now) {
 }
 
 bool ChannelLoad::send_unit(Source source, Duration now) {
-  if (!publisher_->publish(channel_.make_unit(source, sent_counts_[source]))) return false;
+  Unit unit = channel_.make_unit(source, sent_counts_[source]);
+  const SourceTime timestamp = unit.timestamp;
+  if (!publisher_->publish(std::move(unit))) return false;
+  if (source == Source::video) sample_frame(FramePoint::published, incarnation_, timestamp);
   if (now >= context_.recorder.plan.scenario.warmup) {
     measurements_.generator_lag.add(now - std::max(next_due_times_[source], held_until_));
   }

@@ -1,13 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <filesystem>
 #include <functional>
 #include <mutex>
 #include <thread>
 
-#include "adapters/storage/file.h"
 #include "bench/log_audit_checker.h"
-#include "faults/sync_record.h"
+#include "bench/synced_log_reader.h"
 
 namespace tracksplit::bench {
 
@@ -33,7 +33,10 @@ class LogAudit {
   LogAuditResult finish();
 
  private:
-  class Tailer;
+  struct Tailer {
+    std::string node_name;
+    SyncedLogReader reader;
+  };
 
   /// The threads that read while the audit lags.
   static constexpr size_t max_reader_count = 4;
@@ -50,7 +53,7 @@ class LogAudit {
   /// One per reader thread. A tailer has none, because it outlives its merger.
   std::vector<storage::AlignedBuffer> read_buffers_;
   bool is_lagging_ = false;
-  std::vector<std::unique_ptr<Tailer>> tailers_;
+  std::deque<Tailer> tailers_;
   /// Orders the readers of one poll, which runs under `mutex_`.
   std::mutex checker_mutex_;
   LogAuditChecker checker_;

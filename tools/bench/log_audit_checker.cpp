@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/core/checksum.h"
+
 namespace tracksplit::bench {
 namespace {
 
@@ -9,23 +11,53 @@ std::string format_subject(ChannelId channel) { return fmt::format("incarnation 
 
 }  // namespace
 
+std::vector<SyncedRun> summarize_entries(ChannelId channel, LogIndex first_index,
+                                         std::span<const LogEntry> entries, Instant sync_time) {
+  std::vector<SyncedRun> runs;
+  for (LogIndex index = first_index; const LogEntry& entry : entries) {
+    if (runs.empty() || runs.back().term != entry.term)
+      runs.push_back({channel, entry.term, index, 0, sync_time.time_since_epoch()});
+    SyncedRun& run = runs.back();
+    if (const auto* record = std::get_if<UnitRecord>(&entry.record);
+        record != nullptr && compute_checksum(record->unit.payload) == record->unit.checksum)
+      run.payloads.push_back({record->unit.source, run.entry_count, record->unit.sequence});
+    ++run.entry_count;
+    ++index;
+  }
+  return runs;
+}
+
 void LogAuditChecker::add_synced_entries(size_t node_index, ChannelId channel, LogIndex first_index,
                                          std::span<const LogEntry> entries, Instant sync_time) {
-  ChannelHistory& history = channels_[channel];
-  NodeHistory& node = history.nodes[node_index];
+  check_epochs(channel, first_index, entries);
+  for (const SyncedRun& run : summarize_entries(channel, first_index, entries, sync_time))
+    add_synced_run(node_index, run);
+}
+
+void LogAuditChecker::check_epochs(ChannelId channel, LogIndex first_index,
+                                   std::span<const LogEntry> entries) {
+  GrantHistory& grants = channels_[channel].grants;
+  result_.checked_decision_count -= grants.get_checked_decision_count();
   for (LogIndex index = first_index; const LogEntry& entry : entries) {
-    const EntryId entry_id{entry.term, index++};
-    if (add_entry_term(node, entry_id)) mark_truncated(history, node_index, entry_id.index, sync_time);
-    result_.checked_decision_count -= history.grants.get_checked_decision_count();
-    if (const auto violation = history.grants.add_entry(entry_id.index, entry)) {
+    if (const auto violation = grants.add_entry(index++, entry))
       result_.violations.add(Violation::stale_epoch, format_subject(channel), "{}", *violation);
-    }
-    result_.checked_decision_count += history.grants.get_checked_decision_count();
-    if (const auto* record = std::get_if<UnitRecord>(&entry.record)) {
-      SourceHistory& source = history.sources[record->unit.source];
-      if (record->unit.sequence < source.checked_end_sequence) continue;
-      source.unchecked_units[record->unit.sequence].push_back({node_index, entry_id, sync_time});
-    }
+  }
+  result_.checked_decision_count += grants.get_checked_decision_count();
+}
+
+void LogAuditChecker::add_synced_run(size_t node_index, const SyncedRun& run) {
+  ChannelHistory& history = channels_[run.channel];
+  NodeHistory& node = history.nodes[node_index];
+  const Instant sync_time(run.sync_time);
+  auto payload = run.payloads.begin();
+  for (uint16_t offset = 0; offset < run.entry_count; ++offset) {
+    const EntryId entry{run.term, run.first_index + offset};
+    if (add_entry_term(node, entry)) mark_truncated(history, node_index, entry.index, sync_time);
+    if (payload == run.payloads.end() || payload->entry_offset != offset) continue;
+    SourceHistory& source = history.sources[payload->source];
+    if (payload->sequence >= source.checked_end_sequence)
+      source.unchecked_units[payload->sequence].push_back({node_index, entry, sync_time});
+    ++payload;
   }
 }
 

@@ -22,6 +22,29 @@ struct AckedRange {
   Instant receive_time;
 };
 
+/// What durability depends on, of consecutive entries of one term that one sync completed.
+struct SyncedRun {
+  struct Payload {
+    Source source = Source::video;
+    /// From `first_index`.
+    uint16_t entry_offset = 0;
+    uint64_t sequence = 0;
+  };
+
+  ChannelId channel = ChannelId::none;
+  Term term{};
+  LogIndex first_index{};
+  uint16_t entry_count = 0;
+  /// Since the epoch of the monotonic clock.
+  Duration sync_time{};
+  /// A unit whose payload does not match its checksum is no copy.
+  std::vector<Payload> payloads;
+};
+
+/// `entries` are those of one record of the write-ahead log.
+std::vector<SyncedRun> summarize_entries(ChannelId channel, LogIndex first_index,
+                                         std::span<const LogEntry> entries, Instant sync_time);
+
 struct LogAuditResult {
   ViolationLog violations;
   uint64_t checked_unit_count = 0;
@@ -38,6 +61,9 @@ class LogAuditChecker {
   /// Call it in the order of each node's log.
   void add_synced_entries(size_t node_index, ChannelId channel, LogIndex first_index,
                           std::span<const LogEntry> entries, Instant sync_time);
+  /// The two halves of add_synced_entries, which need not run in the same process.
+  void check_epochs(ChannelId channel, LogIndex first_index, std::span<const LogEntry> entries);
+  void add_synced_run(size_t node_index, const SyncedRun& run);
   /// Every sync up to `ack.receive_time` must have been added.
   void check_ack(const AckedRange& ack);
   void count_unreadable_syncs(size_t count) { result_.unreadable_sync_count += count; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/identifiers.h"
 #include "base/core/rendition_index.h"
 #include "bench/gap_log.h"
 #include "bench/histogram.h"
@@ -18,6 +19,18 @@ struct FaultMeasurements {
 struct EdgeFrames {
   uint64_t total_count = 0;
   uint64_t late_count = 0;
+};
+
+/// A frame of base/core/frame_samples.h at a verifying viewer of the first output. Times are scenario times.
+struct FrameDelivery {
+  ChannelId incarnation = ChannelId::none;
+  int64_t timestamp_us = 0;
+  Duration due_time{};
+  Duration ideal_release_time{};
+  Duration arrival_time{};
+  /// The arrival on the monotonic clock, since its epoch.
+  Duration monotonic_time{};
+  std::string edge_address;
 };
 
 /// Of the viewers on shaped links.
@@ -76,6 +89,8 @@ struct Measurements {
 
   AdaptationCounts adaptation;
   GapLog gaps;
+  /// Not a part of a shard's record.
+  std::vector<FrameDelivery> sampled_frames;
   /// By the edge's address.
   std::map<std::string, EdgeFrames> edge_frames;
 

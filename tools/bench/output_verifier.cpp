@@ -1,5 +1,8 @@
 #include "bench/output_verifier.h"
 
+#include "base/core/frame_samples.h"
+#include "bench/load_context.h"
+
 namespace tracksplit::bench {
 
 OutputVerifier::OutputVerifier(Recorder& recorder, ChannelLedger& ledger, const ChannelModel& channel,
@@ -39,10 +42,21 @@ void OutputVerifier::handle_bundle(size_t incarnation_index, const Bundle& bundl
   if (!incarnation.source.check_bundle(bundle)) return;
   ledger_.record_delivery(language_index_, bundle);
   if (is_newest(incarnation_index)) {
+    if (language_index_ == 0) sample_delivery(incarnation.stream.get_cursor().incarnation, bundle, now);
     tracks_.handle_bundle(bundle, meter_.handle_bundle(bundle, now), now);
   } else {
     tracks_.count_units(bundle, now);
   }
+}
+
+void OutputVerifier::sample_delivery(ChannelId incarnation, const Bundle& bundle, Duration now) {
+  if (bundle.video.frames.empty() || now < recorder_.plan.scenario.warmup) return;
+  const Unit& frame = bundle.video.frames.back().unit;
+  if (!is_sampled_frame(incarnation, frame.timestamp)) return;
+  const FrameTimes times = channel_.compute_frame_times(frame.sequence, language_index_);
+  recorder_.measurements.sampled_frames.push_back(
+      {incarnation, frame.timestamp.time_since_epoch().count(), times.due, times.ideal_release, now,
+       ScenarioClock::read_monotonic_clock().time_since_epoch(), meter_.get_edge_address()});
 }
 
 void OutputVerifier::handle_error(size_t incarnation_index, const Error& cause, bool is_final) {

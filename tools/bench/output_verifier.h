@@ -37,6 +37,7 @@ class OutputVerifier {
     bool has_salvage = false;
   };
 
+  void sample_delivery(ChannelId incarnation, const Bundle& bundle, Duration now);
   bool is_newest(size_t incarnation_index) const { return incarnation_index + 1 == incarnations_.size(); }
 
   Recorder& recorder_;

@@ -3,18 +3,16 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "adapters/links/status_query.h"
-#include "base/net/event_loop.h"
 #include "bench/merger_watch.h"
 #include "bench/report.h"
 #include "bench/status_counters.h"
+#include "bench/status_queries.h"
 
 namespace tracksplit::bench {
 namespace {
 
 using nlohmann::json;
 
-constexpr Duration status_timeout = 2s;
 constexpr int clock_probe_count = 8;
 constexpr int max_discovery_attempt_count = 5;
 constexpr Duration discovery_retry_interval = 500ms;
@@ -22,27 +20,6 @@ constexpr Duration discovery_retry_interval = 500ms;
 /// requests.
 constexpr Duration poll_interval_per_node = 10ms;
 constexpr Duration poll_interval_per_shard = 200ms;
-
-/// Returns the status of each node, in order, or null for one that does not answer.
-std::vector<json> query_addresses(const EventLoopOptions& loop_options,
-                                  const std::vector<std::string>& addresses,
-                                  const StatusRequest& request = {}) {
-  std::vector<json> statuses(addresses.size());
-  size_t pending_count = addresses.size();
-  EventLoop loop(loop_options);
-  std::vector<std::unique_ptr<StatusQuery>> queries;
-  queries.reserve(addresses.size());
-  for (size_t index = 0; index < addresses.size(); ++index) {
-    queries.push_back(
-        query_status(loop, addresses[index], request, status_timeout, [&, index](const StatusResult& result) {
-          if (json status = json::parse(result.json.value_or(""), nullptr, false); status.is_object())
-            statuses[index] = std::move(status);
-          if (--pending_count == 0) loop.stop();
-        }));
-  }
-  if (pending_count != 0) loop.run();
-  return statuses;
-}
 
 class ShardRun {
  public:
@@ -73,6 +50,7 @@ class ShardRun {
                               .clock = clock_,
                               .endpoints = endpoints_,
                               .credentials = options_.run.credentials,
+                              .on_acknowledgement = options_.on_acknowledgement,
                               .timeline = options_.run.timeline});
     DriverHooks hooks{.poll_cluster = [this] { poll_cluster(); }};
     if (is_monitor()) hooks.sample_usage = [this](UsageSample& sample) { sample_usage(sample); };

@@ -13,6 +13,8 @@ struct ShardRunOptions {
   Endpoints endpoints;
   /// Scenario time zero, since the Unix epoch on the clock of the ingest with the lowest address.
   Duration start_time{};
+  /// See LoadContext.
+  std::function<void(const Acknowledgement&)> on_acknowledgement;
 };
 
 /// Runs one shard of the plan's load against a cluster that is already running. It applies publisher faults

@@ -13,6 +13,7 @@ class ViewerMeter {
               Duration connect_time);
 
   /// Such as "channel-3/es".
+  const std::string& get_edge_address() const { return edge_address_; }
   const std::string& get_subject() const { return subject_; }
 
   void handle_accepted(const std::string& address);

@@ -10,8 +10,10 @@
 #include "app/cli/bench_commands.h"
 #include "app/cli/run_command_line.h"
 #include "app/cli/standard_output.h"
+#include "base/core/frame_samples.h"
 #include "bench/local_run.h"
 #include "bench/node_config.h"
+#include "bench/program/fleet_commands.h"
 #include "bench/report.h"
 #include "bench/shard_run.h"
 
@@ -34,6 +36,8 @@ struct BenchFlags {
   bench::ShardRunOptions shard_options;
   std::optional<uint32_t> publisher_shard_count;
   double start_time_s = 0;
+  std::string frames_path;
+  bench::TraceOptions trace;
   std::vector<std::string> record_paths{1};
 };
 
@@ -83,6 +87,18 @@ void write_timeline(const BenchFlags& flags, const bench::RunPlan& plan, bench::
       format_json({{"name", plan.scenario.name}, {"faults", faults}, {"points", timeline.get_points()}}, -1));
 }
 
+void write_frames(const std::string& path, const std::vector<bench::FrameDelivery>& frames) {
+  nlohmann::ordered_json document{{"frame_samples", nlohmann::ordered_json::parse(format_frame_samples())},
+                                  {"deliveries", nlohmann::ordered_json::array()}};
+  for (const bench::FrameDelivery& frame : frames) {
+    document["deliveries"].push_back({to_integer(frame.incarnation), frame.timestamp_us,
+                                      frame.due_time.count(), frame.ideal_release_time.count(),
+                                      frame.arrival_time.count(), frame.monotonic_time.count(),
+                                      frame.edge_address});
+  }
+  write_file(path, format_json(document, -1));
+}
+
 void finish_with_report(const BenchFlags& flags, const nlohmann::ordered_json& report) {
   bench::print_report_summary(report, std::cout);
   write_file(flags.report_path, format_json(report, 2));
@@ -117,11 +133,21 @@ void run_bench_shard(const BenchFlags& flags, const bench::RunPlan& plan) {
     throw CLI::ValidationError("--publisher-shard-count must not exceed --shard-count");
   if (shard.first_audience_index >= shard.count)
     throw CLI::ValidationError("--first-audience-shard must be below --shard-count");
-  check_output_paths({flags.record_paths.front(), flags.timeline_path});
+  check_output_paths({flags.record_paths.front(), flags.timeline_path, flags.frames_path});
   bench::Timeline timeline;
   options.run = make_run_options(flags, timeline);
   options.start_time = std::chrono::round<Duration>(flags.start_time_s * 1.0s);
-  const bench::RunRecord record = bench::run_shard(plan, options);
+  std::optional<bench::TraceWriter> trace;
+  if (!flags.trace.directory.empty()) {
+    trace.emplace(bench::TraceOptions{flags.trace.directory, fmt::format("shard-{}", shard.index),
+                                      flags.trace.partition_count});
+    options.on_acknowledgement = [&trace](const bench::Acknowledgement& ack) {
+      trace->add_ack({ack.incarnation, ack.source, ack.sequence, ack.time.time_since_epoch()});
+    };
+  }
+  bench::RunRecord record = bench::run_shard(plan, options);
+  if (trace) trace->finish();
+  write_frames(flags.frames_path, std::exchange(record.measurements.sampled_frames, {}));
   write_file(flags.record_paths.front(), bench::encode_record(record));
   write_timeline(flags, plan, timeline, nlohmann::ordered_json::array());
   const uint64_t violation_count = record.measurements.violations.get_total_count();
@@ -229,12 +255,16 @@ void add_commands(CLI::App& app) {
   add_shard_options(shard, *flags);
   add_credentials_option(shard, *flags);
   add_timeline_option(shard, *flags);
+  shard.add_option("--frames", flags->frames_path, "Writes the times of sampled frames to this JSON file");
+  add_trace_options(shard, flags->trace);
 
   CLI::App& merge = add_scenario_command(app, bench_merge_command, flags, run_bench_merge);
   merge.add_option("records", flags->record_paths, "One record per shard")
       ->check(CLI::ExistingFile)
       ->required();
   add_report_options(merge, *flags);
+
+  add_fleet_commands(app);
 }
 
 }  // namespace
