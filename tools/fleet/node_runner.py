@@ -61,14 +61,13 @@ class NodeRunner:
         self.peer_port = 8000 + self.slot.slot_index + 100 * generation
         data_directory = self.work_directory / name
         stack.callback(shutil.rmtree, data_directory, ignore_errors=True)
-        environment = (
-            self.start_trace(name, data_directory, stack) if options.audit and role == "merger" else {}
-        )
+        is_traced = options.audit and role == "merger"
+        launcher = self.start_trace(name, data_directory, stack) if is_traced else [options.program]
         has_browsers = any(group.get("browser") for group in self.plan.scenario.get("viewers", []))
         with open(self.work_directory / f"{self.slot.get_name()}.log", "a") as log_file:
             node = subprocess.Popen(
                 [
-                    options.program,
+                    *launcher,
                     *ROLE_ARGUMENTS[role]
                     .format(client_port=self.client_port, machine_index=options.index)
                     .split(),
@@ -100,13 +99,13 @@ class NodeRunner:
                 stdout=log_file,
                 stderr=log_file,
                 process_group=0,
-                env=os.environ | environment,
             )
         stack.callback(self.kill_node, name, node)
         self.process_ids[name] = node.pid
         return node
 
-    def start_trace(self, name: str, data_directory: Path, stack: contextlib.ExitStack) -> dict[str, str]:
+    def start_trace(self, name: str, data_directory: Path, stack: contextlib.ExitStack) -> list[str]:
+        """Returns the command that starts the merger."""
         tracer = subprocess.Popen(
             [
                 self.plan.options.program,
@@ -125,7 +124,7 @@ class NodeRunner:
         assert tracer.stdout is not None
         stack.callback(lambda: self.audit_results.append(json.loads(tracer.communicate()[0])))
         self.process_ids[f"audit-{name}"] = tracer.pid
-        return dict(entry.split("=", 1) for entry in json.loads(tracer.stdout.readline()))
+        return list(json.loads(tracer.stdout.readline()))
 
     def kill_node(self, name: str, node: subprocess.Popen[bytes]) -> None:
         if node.poll() is not None:

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "app/cli/bench_commands.h"
+#include "base/core/program_paths.h"
 #include "base/security/credentials.h"
 #include "bench/status_queries.h"
 
@@ -43,14 +44,21 @@ void print_audit_result(const bench::LogAuditResult& result) {
             << '\n';
 }
 
+/// The shim attaches to the first program that loads it, so that must not be a bundle's wrapper script.
+void print_launcher(const std::vector<std::string>& environment) {
+  json command = environment;
+  command.insert(command.begin(), "env");
+  if (const char* library_path = std::getenv("LD_LIBRARY_PATH"))
+    command.push_back(std::string("LD_LIBRARY_PATH=") + library_path);
+  command.push_back(get_program_directory() / "tracksplit");
+  std::cout << command << std::endl;
+}
+
 void trace_syncs(const FleetFlags& flags) {
-  print_audit_result(bench::trace_merger(
-      flags.data_directory, flags.trace,
-      [](const std::vector<std::string>& environment) { std::cout << json(environment) << std::endl; },
-      [] {
-        pollfd input{STDIN_FILENO, POLLIN};
-        return poll(&input, 1, 0) > 0;
-      }));
+  print_audit_result(bench::trace_merger(flags.data_directory, flags.trace, print_launcher, [] {
+    pollfd input{STDIN_FILENO, POLLIN};
+    return poll(&input, 1, 0) > 0;
+  }));
 }
 
 }  // namespace
@@ -73,8 +81,7 @@ void add_fleet_commands(CLI::App& app) {
   status->add_option("--credentials", flags->credentials_directory, "Uses TLS");
 
   CLI::App* trace = add_command(bench_trace_command, trace_syncs);
-  trace->footer(
-      "Prints the environment with which the merger must start, and ends when its input is closed.");
+  trace->footer("Prints the command that must start the merger, and ends when its input is closed.");
   trace->add_option("--data-directory", flags->data_directory, "That of the merger")->required();
   trace->add_option("--name", flags->trace.name, "Of the trace files")->required();
   add_trace_options(*trace, flags->trace)->required();
