@@ -4,12 +4,16 @@
 #include "app/cli/commands.h"
 #include "app/cli/node_runner.h"
 #include "app/cli/node_security.h"
+#include "app/cli/other_ingest_list.h"
 #include "app/config/default_addresses.h"
+#include "base/core/host_port.h"
 #include "base/core/usable_cores.h"
 #include "base/net/event_loop.h"
+#include "base/net/socket.h"
 #include "media/gateway/media_gateway.h"
 #include "media/gateway/rtmp_connection.h"
 #include "media/gateway/srt_access.h"
+#include "media/whip/whip_server.h"
 #include "roles/coordinator/pipelines/request_expansion.h"
 #include "roles/ingest/ingest.h"
 
@@ -21,6 +25,7 @@ struct IngestFlags {
   std::string client_listen_address = get_loopback_address(default_ports::ingest);
   /// The rest of the machine is for the ingest itself.
   MediaGatewayOptions gateway{.conversion_cores = 0.75 * get_usable_cores()};
+  WhipOptions whip;
   std::string srt_passphrase_path;
   bool allows_unencrypted_encoders = false;
 };
@@ -38,18 +43,27 @@ std::shared_ptr<const TlsContext> make_gateway_tls_context(NodeRunner& runner) {
 }
 
 /// Tokens and unblurred video must not cross a network in clear text, unless the operator allows it.
+bool requires_encryption(const IngestFlags& flags, const std::string& address) {
+  return !flags.node.credentials_directory.empty() && !flags.allows_unencrypted_encoders &&
+         !address.empty() && !is_loopback_address(address);
+}
+
+std::shared_ptr<const TlsContext> make_encoder_tls_context(NodeRunner& runner) {
+  const SecurityConfig& security = runner.get_config().security;
+  return make_rtmps_context(
+      security.client_certificate.empty()
+          ? *runner.get_tls_files()
+          : TlsFiles{.certificate = security.client_certificate, .key = security.client_key});
+}
+
 void configure_encryption(NodeRunner& runner, const IngestFlags& flags, MediaGatewayOptions& gateway) {
-  const auto requires_encryption = [&](const std::string& address) {
-    return !flags.node.credentials_directory.empty() && !flags.allows_unencrypted_encoders &&
-           !address.empty() && !is_loopback_address(address);
-  };
-  if (requires_encryption(gateway.rtmp_listen_address)) {
+  if (requires_encryption(flags, gateway.rtmp_listen_address)) {
     throw std::runtime_error(fmt::format(
         "--rtmp-listen {} is beyond loopback and not encrypted: use --rtmps-listen or, behind a TLS proxy or "
         "a VPN, --allow-unencrypted-encoders",
         gateway.rtmp_listen_address));
   }
-  gateway.requires_srt_encryption = requires_encryption(gateway.srt_listen_address);
+  gateway.requires_srt_encryption = requires_encryption(flags, gateway.srt_listen_address);
   if (!flags.srt_passphrase_path.empty())
     gateway.srt_passphrase = read_srt_passphrase(flags.srt_passphrase_path);
   if (gateway.rtmps_listen_address.empty()) return;
@@ -57,10 +71,30 @@ void configure_encryption(NodeRunner& runner, const IngestFlags& flags, MediaGat
   const SecurityConfig& security = runner.get_config().security;
   if (security.client_certificate.empty() && flags.node.credentials_directory.empty())
     throw std::runtime_error("--rtmps-listen needs --credentials or security.client_certificate");
-  gateway.rtmps_tls = make_rtmps_context(
-      security.client_certificate.empty()
-          ? *runner.get_tls_files()
-          : TlsFiles{.certificate = security.client_certificate, .key = security.client_key});
+  gateway.rtmps_tls = make_encoder_tls_context(runner);
+}
+
+/// WHIP uses HTTPS whenever the client port uses TLS.
+WhipOptions make_whip_options(NodeRunner& runner, const IngestFlags& flags,
+                              const OtherIngestList& other_ingests) {
+  WhipOptions whip = flags.whip;
+  whip.list_other_ingests = std::bind_front(&OtherIngestList::get_addresses, &other_ingests);
+  if (runner.get_loop().get_options().client_port_tls) {
+    whip.tls = make_encoder_tls_context(runner);
+  } else if (requires_encryption(flags, whip.listen_address)) {
+    throw std::runtime_error(
+        fmt::format("--whip-listen {} is beyond loopback and not encrypted: enable TLS for clients or, "
+                    "behind a TLS proxy "
+                    "or a VPN, pass --allow-unencrypted-encoders",
+                    whip.listen_address));
+  }
+  return whip;
+}
+
+std::string validate_ip_address(const std::string& host) {
+  return parse_numeric_address(format_host_port({host, 1}))
+             ? ""
+             : fmt::format("expected an IP address, not {:?}", host);
 }
 
 /// Returns zero if no stage has a limit.
@@ -118,7 +152,7 @@ class IngestNode final : public Service {
   IngestNode(NodeRunner& runner, const IngestOptions& options, MediaGatewayOptions gateway_options)
       : ingest_(runner.get_loop(), runner.get_directory(), add_encoder_lookup(options)) {
     if (gateway_options.rtmp_listen_address.empty() && gateway_options.rtmps_listen_address.empty() &&
-        gateway_options.srt_listen_address.empty())
+        gateway_options.srt_listen_address.empty() && gateway_options.server_factories.empty())
       return;
     gateway_options.ingest_address = ingest_.get_client_address();
     gateway_options.max_connection_count = options.max_connection_count;
@@ -155,7 +189,14 @@ void run_ingest(const IngestFlags& flags) {
   options.node = runner.get_node_options();
   options.links = runner.get_config().links;
   options.client_listen_address = flags.client_listen_address;
-  IngestNode node(runner, options, make_gateway_options(runner, flags, options));
+  MediaGatewayOptions gateway = make_gateway_options(runner, flags, options);
+  std::optional<OtherIngestList> other_ingests;
+  if (!flags.whip.listen_address.empty()) {
+    other_ingests.emplace(runner.get_loop(), runner.get_directory());
+    gateway.server_factories.push_back(
+        make_whip_server_factory(make_whip_options(runner, flags, *other_ingests)));
+  }
+  IngestNode node(runner, options, std::move(gateway));
   runner.run(node);
 }
 
@@ -170,12 +211,21 @@ void add_ingest_command(CLI::App& app) {
   command->add_option("--rtmp-listen", flags->gateway.rtmp_listen_address, "HOST:PORT for RTMP encoders");
   command->add_option("--rtmps-listen", flags->gateway.rtmps_listen_address, "HOST:PORT for RTMP over TLS");
   command->add_option("--srt-listen", flags->gateway.srt_listen_address, "HOST:PORT (UDP) for SRT encoders");
+  command->add_option("--whip-listen", flags->whip.listen_address,
+                      "HOST:PORT (TCP and UDP) for WHIP encoders and the go-live page");
+  command
+      ->add_option(
+          "--whip-public-ip", flags->whip.public_hosts,
+          "IP addresses at which WHIP encoders reach the UDP port, comma-separated (default: this machine's)")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(validate_ip_address);
   command
       ->add_option("--srt-passphrase-file", flags->srt_passphrase_path,
                    "The passphrase of SRT encoders whose token does not supply one")
       ->check(CLI::ExistingFile);
   command->add_flag("--allow-unencrypted-encoders", flags->allows_unencrypted_encoders,
-                    "With credentials, accept tokens in clear text over RTMP and SRT beyond loopback");
+                    "With credentials, accept tokens in clear text over RTMP, SRT and WHIP beyond loopback");
   command
       ->add_option("--conversion-cores", flags->gateway.conversion_cores,
                    "Cores that converters of encoders' streams may reserve")

@@ -50,7 +50,7 @@ class StopSignals {
   sigset_t signals_{};
 };
 
-void print_addresses(const Cluster& cluster) {
+void print_addresses(const Cluster& cluster, std::string_view scheme) {
   constexpr const char* row_format = "{:<19} {:>8}  {:<16} {}\n";
   std::string text = fmt::format(row_format, "NODE", "PID", "PEER ADDRESS", "CLIENT ADDRESSES");
   for (const NodeInfo& node : cluster.get_nodes()) {
@@ -63,6 +63,12 @@ void print_addresses(const Cluster& cluster) {
     const std::vector<pid_t> ids = cluster.get_process_ids(node.name);
     text += fmt::format(row_format, node.name, ids.empty() ? 0 : ids.front(), node.peer_address, addresses);
   }
+  const auto format_page_url = [&](Role role, const std::string& flag) {
+    return fmt::format("{}://{}/?channel=show", scheme,
+                       cluster.get_nodes(role).at(0).other_addresses.at(flag));
+  };
+  text += fmt::format("Go live: {}\nWatch:   {}\n", format_page_url(Role::ingest, "--whip-listen"),
+                      format_page_url(Role::edge, "--http-listen"));
   print_output(fmt::format("{}Data and logs: {}\nThe cluster is ready. Ctrl-C stops it.\n", text,
                            cluster.get_directory().string()));
 }
@@ -76,9 +82,10 @@ void add_stored_nodes(ClusterOptions& options) {
 }
 
 void run_local_cluster(LocalFlags flags) {
+  SecurityConfig security;
   if (!flags.config_path.empty()) {
     flags.cluster.config_text = read_config_file(flags.config_path);
-    read_config(ConfigTable::parse_text(flags.cluster.config_text, flags.config_path));
+    security = read_config(ConfigTable::parse_text(flags.cluster.config_text, flags.config_path)).security;
   }
   add_stored_nodes(flags.cluster);
   for (const auto& [role, count] : flags.node_counts) {
@@ -97,7 +104,9 @@ void run_local_cluster(LocalFlags flags) {
   const StopSignals signals;
   Cluster cluster(flags.cluster);
   if (!cluster.wait_until_ready(120s, [&] { return signals.wait_for_signal(0s); })) return;
-  print_addresses(cluster);
+  const bool has_certificate =
+      !flags.cluster.credentials_directory.empty() || !security.client_certificate.empty();
+  print_addresses(cluster, security.is_client_tls_enabled && has_certificate ? "https" : "http");
   while (!signals.wait_for_signal(200ms)) {
     for (const std::string& exit : cluster.take_unexpected_exits()) std::cerr << exit << std::endl;
   }

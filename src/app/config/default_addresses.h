@@ -16,6 +16,7 @@ inline constexpr uint16_t rtmp = 1935;
 inline constexpr uint16_t srt = 9000;
 inline constexpr uint16_t hls = 8080;
 inline constexpr uint16_t admin = 8081;
+inline constexpr uint16_t whip = 8082;
 
 }  // namespace tracksplit::default_ports
 

@@ -26,6 +26,7 @@ constexpr ExtraListener extra_listeners[] = {
     {Role::edge, "--http-listen", true, default_ports::hls},
     {Role::ingest, "--rtmp-listen", true, default_ports::rtmp},
     {Role::ingest, "--srt-listen", true, default_ports::srt},
+    {Role::ingest, "--whip-listen", true, default_ports::whip},
 };
 
 bool is_processor(Role role) { return role == Role::video_processor || role == Role::audio_processor; }

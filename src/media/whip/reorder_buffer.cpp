@@ -1,0 +1,43 @@
+#include "media/whip/reorder_buffer.h"
+
+namespace tracksplit::whip {
+
+void ReorderBuffer::add_packet(RtpPacket packet, Instant now) {
+  int index = static_cast<int16_t>(packet.sequence - first_sequence_.value_or(0));
+  if (!first_sequence_ || std::abs(index) >= max_packet_count) {
+    first_sequence_ = packet.sequence;
+    slots_.clear();
+    has_gap_ = true;
+    index = 0;
+  }
+  if (index < 0) return;
+  if (index >= std::ssize(slots_)) slots_.resize(index + 1, {.time = now, .request_time = now});
+  if (!slots_[index].packet) slots_[index].packet = std::move(packet);
+}
+
+std::optional<OrderedPacket> ReorderBuffer::take_packet(Instant now) {
+  for (; !slots_.empty() && !slots_.front().packet; slots_.pop_front()) {
+    if (now - slots_.front().time < repair_timeout_) return std::nullopt;
+    ++*first_sequence_;
+    has_gap_ = true;
+  }
+  if (slots_.empty()) return std::nullopt;
+  OrderedPacket ordered{std::move(*slots_.front().packet), slots_.front().time,
+                        std::exchange(has_gap_, false)};
+  slots_.pop_front();
+  ++*first_sequence_;
+  return ordered;
+}
+
+std::vector<uint16_t> ReorderBuffer::take_requests(Instant now) {
+  std::vector<uint16_t> sequences;
+  for (size_t index = 0; index < slots_.size() && sequences.size() < max_request_count; ++index) {
+    Slot& slot = slots_[index];
+    if (slot.packet || now < slot.request_time) continue;
+    slot.request_time = now + request_interval;
+    sequences.push_back(*first_sequence_ + index);
+  }
+  return sequences;
+}
+
+}  // namespace tracksplit::whip
