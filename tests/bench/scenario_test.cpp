@@ -56,6 +56,8 @@ TEST(Scenario, ErrorNamesTheKey) {
       {"languages = ['es', 'es']", "languages"},
       {"start_s = 3\nstop_s = 2", "stop_s"},
       {"[cluster]\nmergers = -1", "mergers"},
+      {"[cluster]\npinned_cores.edges = 1", "edges"},
+      {"[cluster]\npinned_cores.edge = 0", "edge"},
       {"[work.blur]\ncpu_us = 1", "blur"},
       {"[[viewers]]\nchannel = 1", "channel"},
       {"[[viewers]]\nlanguage_weights = [0]", "language_weights"},

@@ -3,7 +3,9 @@
 #include <nlohmann/json.hpp>
 
 #include "app/admin/cluster_client.h"
+#include "app/launcher/temporary_directory.h"
 #include "base/net/event_loop.h"
+#include "bench/core_partition.h"
 #include "bench/fault_observer.h"
 #include "bench/log_audit.h"
 #include "bench/scenario_run.h"
@@ -16,7 +18,7 @@ constexpr Duration startup_timeout = 120s;
 constexpr Duration status_timeout = 500ms;
 
 ClusterOptions make_cluster_options(const Scenario& scenario, const LocalRunOptions& options,
-                                    FaultInjector& injector) {
+                                    FaultInjector& injector, CorePartition& cores) {
   const ClusterSpec& spec = scenario.cluster;
   ClusterOptions cluster{.directory = options.directory,
                          .config_text = options.node_config,
@@ -27,6 +29,7 @@ ClusterOptions make_cluster_options(const Scenario& scenario, const LocalRunOpti
   for (auto& [role, count] : cluster.node_counts) count = static_cast<int>(spec.get_node_count(role));
   if (options.run.credentials) cluster.credentials_directory = options.run.credentials->get_directory();
   cluster.enable_gateways = scenario.has_browser_viewers();
+  cluster.get_affinity = [&cores](const NodeInfo& node) { return cores.assign_cores(node.role, node.name); };
   injector.configure_cluster(cluster);
   return cluster;
 }
@@ -38,7 +41,9 @@ class ProcessTestbed final : public Testbed {
         options_(options.run),
         node_faults_(get_node_faults(scenario)),
         injector_(node_faults_, scenario.seed, scenario.cluster.merger_disk_size),
-        cluster_(make_cluster_options(scenario, options, injector_)),
+        cores_(scenario.cluster, read_thread_affinity()),
+        load_affinity_(cores_.get_shared_cores()),
+        cluster_(make_cluster_options(scenario, options, injector_, cores_)),
         audit_([this](const std::string& name) { return injector_.take_sync_records(name); }) {}
 
   void wait_until_ready() override {
@@ -120,6 +125,8 @@ class ProcessTestbed final : public Testbed {
   const RunOptions options_;
   const std::vector<FaultSpec> node_faults_;
   FaultInjector injector_;
+  CorePartition cores_;
+  ScopedAffinity load_affinity_;
   Cluster cluster_;
   LogAudit audit_;
   std::set<std::string> audited_names_;
@@ -127,8 +134,14 @@ class ProcessTestbed final : public Testbed {
 
 }  // namespace
 
-RunRecord run_local_scenario(const RunPlan& plan, const LocalRunOptions& options) {
+RunRecord run_local_scenario(const RunPlan& plan, LocalRunOptions options) {
   check_descriptor_limit(plan, {});
+  std::optional<TemporaryDirectory> credentials_directory;
+  if (plan.scenario.cluster.has_tls && !options.run.credentials) {
+    const std::filesystem::path& path = credentials_directory.emplace().get_path();
+    create_credentials({.authority_directory = path / "authority", .output_directory = path / "credentials"});
+    options.run.credentials.emplace(path / "credentials");
+  }
   return run_scenario(plan, options.run, [&](const RunPlan& run_plan, RunKind kind) {
     LocalRunOptions testbed_options = options;
     if (kind == RunKind::control) testbed_options.directory.clear();

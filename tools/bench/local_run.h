@@ -16,6 +16,6 @@ struct LocalRunOptions {
 
 /// Starts a cluster on this machine, runs the plan's load and faults against it, and stops it. If the cluster
 /// suspended or ended many channels, a control run with fewer follows.
-RunRecord run_local_scenario(const RunPlan& plan, const LocalRunOptions& options);
+RunRecord run_local_scenario(const RunPlan& plan, LocalRunOptions options);
 
 }  // namespace tracksplit::bench

@@ -47,7 +47,9 @@ void read_cluster(const ConfigTable& table, ClusterSpec& cluster) {
   for (size_t role = 0; role < role_names.size(); ++role) {
     const int64_t minimum = get_processor_pool(static_cast<Role>(role)) ? 0 : 1;
     table.read(fmt::format("{}s", role_names[role]), cluster.node_counts[role], minimum, max_node_count);
+    table.get_table("pinned_cores").read(role_names[role], cluster.pinned_core_counts[role], 1, 1024);
   }
+  table.read("tls", cluster.has_tls);
   table.read("zones", cluster.zones, 1, max_node_count);
   table.read("retention_s", cluster.retention, 1ms);
   read_optional(table, "processor_cores", cluster.processor_cores, 1, 1024);

@@ -16,6 +16,9 @@ namespace tracksplit::bench {
 struct ClusterSpec {
   /// Indexed by Role.
   std::array<uint32_t, 6> node_counts{3, 2, 4, 4, 4, 2};
+  /// Indexed by Role: the cores that each node has to itself. With zero, it shares the remaining ones.
+  std::array<uint32_t, 6> pinned_core_counts{};
+  bool has_tls = false;
   uint32_t zones = 3;
   Duration retention = 60s;
   std::optional<uint32_t> processor_cores;

@@ -216,6 +216,8 @@ class ShardRun {
 }  // namespace
 
 RunRecord run_shard(const RunPlan& plan, const ShardRunOptions& options) {
+  if (plan.scenario.cluster.has_tls && !options.run.credentials)
+    throw ConfigError("the scenario has cluster.tls = true, so a shard needs the cluster's --credentials");
   check_descriptor_limit(plan, options.shard);
   return ShardRun(plan, options).run();
 }

@@ -124,7 +124,8 @@ class Cluster::Impl {
         .arguments =
             make_node_command(options, node.info, get_addresses(Role::coordinator, &NodeInfo::peer_address)),
         .environment = std::move(environment),
-        .log_path = node.info.log_path});
+        .log_path = node.info.log_path,
+        .affinity = options.get_affinity ? std::optional(options.get_affinity(node.info)) : std::nullopt});
     node.info.state = ProcessState::running;
     node.is_drained = false;
   }

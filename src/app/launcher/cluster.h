@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sched.h>
+
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -62,6 +64,8 @@ struct ClusterOptions {
   bool enable_gateways = false;
   /// Returns further "NAME=value" environment entries, each time before a node's process starts.
   std::function<std::vector<std::string>(const NodeInfo&)> get_environment;
+  /// Returns the cores of a node, each time before its process starts. By default it inherits them.
+  std::function<cpu_set_t(const NodeInfo&)> get_affinity;
 };
 
 struct ResourceUsage {

@@ -46,7 +46,10 @@ ProcessGroup::ProcessGroup(const ProcessOptions& options) {
                               .standard_input = read_end.get(),
                               .standard_output = log.get(),
                               .standard_error = log.get(),
-                              .prepare_child = create_process_group});
+                              .prepare_child = [&affinity = options.affinity] {
+                                create_process_group();
+                                if (affinity) sched_setaffinity(0, sizeof *affinity, &*affinity);
+                              }});
 }
 
 ProcessGroup::~ProcessGroup() { kill_and_wait(); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sched.h>
 #include <sys/types.h>
 
 #include <filesystem>
@@ -19,6 +20,8 @@ struct ProcessOptions {
   std::vector<std::string> environment;
   /// Standard output and standard error are appended to this file.
   std::filesystem::path log_path;
+  /// Replaces the affinity mask of the calling thread.
+  std::optional<cpu_set_t> affinity;
 };
 
 /// A child process in its own process group. The whole group is killed when this object is destroyed or this
