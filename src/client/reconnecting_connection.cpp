@@ -7,19 +7,22 @@
 namespace tracksplit {
 namespace {
 
-/// The idle timeout doubles with each timeout of an address, so that the clients of a server that is merely
-/// overloaded do not keep it busy with reconnects.
-constexpr Duration min_idle_timeout = 5 * max_edge_silence;
-constexpr uint32_t max_idle_timeout_doubling_count = 3;
-constexpr Duration min_backoff = default_timing.get_min_jitter();
-constexpr Duration max_backoff = default_timing.get_reply_timeout();
-constexpr Duration max_retry_after = 60s;
+constexpr Duration max_suspicion_timeout = 5 * max_edge_silence;
+/// A publisher cannot hedge before its acceptance, so only a short timeout takes it past a silent ingest.
+constexpr RetryOptions publisher_retry_options{.min_attempt_timeout = max_suspicion_timeout,
+                                               .max_attempt_timeout = 8 * max_suspicion_timeout};
+/// An edge has thousands of viewers, and each attempt costs it a TLS handshake.
+constexpr RetryOptions viewer_retry_options{.refill_interval = default_timing.get_reply_timeout()};
 /// A connection that was accepted for this long resets the backoff and the idle timeout.
 constexpr Duration stable_connection_age = default_timing.get_operation_timeout();
 constexpr Duration failed_address_expiry = default_timing.close_timeout;
 constexpr uint8_t max_redirect_count = 4;
-/// Per silence or advice.
+/// Per round; a viewer may follow as many redirects besides.
 constexpr size_t max_hedge_count = 4;
+constexpr size_t max_open_hedge_count = 2 * max_hedge_count;
+constexpr Duration min_round_interval = default_timing.silence_timeout;
+/// After this many servers, `retry_after` is taken to hold for the others too.
+constexpr size_t max_refusal_count = 3;
 
 }  // namespace
 
@@ -31,11 +34,13 @@ ReconnectingConnection::ReconnectingConnection(Runtime& runtime, std::vector<std
       server_handlers_{.on_frame = std::bind_front(&ReconnectingConnection::handle_frame, this),
                        .on_suspicion = std::bind_front(&ReconnectingConnection::handle_suspicion, this),
                        .on_failure = std::bind_front(&ReconnectingConnection::handle_failure, this)},
+      retry_policy_(kind == ClientKind::viewer ? viewer_retry_options : publisher_retry_options),
       backoff_timer_(runtime.create_timer([this] {
         accept_time_.reset();
         has_answer_ = is_superseded_ = false;
         connection_ = open(address_, redirect_count_);
-      })) {
+      })),
+      hedge_timer_(runtime.create_timer([this] { open_next_hedge(); })) {
   set_addresses(std::move(addresses));
   address_ = addresses_.front();
   backoff_timer_->start_at(runtime_.now());
@@ -61,24 +66,21 @@ void ReconnectingConnection::set_lag_allowance(Duration allowance) {
 }
 
 void ReconnectingConnection::retry_connection(const Error& cause) {
-  if (!hedges_.empty()) return promote_hedge(*hedges_.back());
+  if (!hedges_.empty()) {
+    promote_hedge(*hedges_.back());
+    if (kind_ == ClientKind::viewer && connection_->is_suspected()) schedule_hedge({});
+    return;
+  }
   close();
   if (follow_redirect(cause.redirect)) return backoff_timer_->start_at(runtime_.now());
 
   // After a server has declined to serve the client, redirects are allowed again.
   if (redirect_count_ == redirect_counts::declined && !has_failed_recently(address_)) redirect_count_ = 0;
   advance_address();
-  Duration delay{};
-  if (failure_count_ != 0) {
-    delay = std::min(min_backoff * (1 << std::min(failure_count_ - 1, 8U)), max_backoff);
-    delay = add_jitter(delay / 2, delay / 2);
-  }
-  // retry_after concerns only the server that sent it, so it applies only after every address has been tried.
-  if (++failure_count_ % addresses_.size() == 0) {
-    const Duration retry_after = std::clamp(cause.retry_after, Duration{}, max_retry_after);
-    delay = std::max(delay, add_jitter(retry_after, retry_after / 4));
-  }
-  backoff_timer_->start_at(runtime_.now() + delay);
+  // retry_after concerns only the server that sent it, so others are tried first.
+  early_retry_count_ = (early_retry_count_ + 1) % std::min(addresses_.size(), max_refusal_count);
+  backoff_timer_->start_at(retry_policy_.schedule_retry(runtime_.now(), runtime_.generate_random(),
+                                                        early_retry_count_ == 0 ? cause.retry_after : 0us));
 }
 
 void ReconnectingConnection::reconnect_after(Duration delay) {
@@ -95,10 +97,14 @@ void ReconnectingConnection::close() {
 void ReconnectingConnection::drop_connection() {
   if (connection_ == nullptr) return;
   connection_.reset();
-  if (accept_time_ && runtime_.now() - *accept_time_ >= stable_connection_age) {
-    failure_count_ = 0;
-    idle_timeout_counts_.clear();
-  }
+  reset_backoff_if_stable();
+}
+
+void ReconnectingConnection::reset_backoff_if_stable() {
+  if (!accept_time_ || runtime_.now() - *accept_time_ < stable_connection_age) return;
+  retry_policy_.record_success();
+  early_retry_count_ = 0;
+  timed_out_addresses_.clear();
 }
 
 void ReconnectingConnection::set_reading_paused(bool is_paused) {
@@ -109,12 +115,20 @@ void ReconnectingConnection::set_reading_paused(bool is_paused) {
 
 std::unique_ptr<ServerConnection> ReconnectingConnection::open(const std::string& address,
                                                                uint8_t redirect_count) {
-  const auto counted = idle_timeout_counts_.find(address);
-  const uint32_t timeout_count = counted == idle_timeout_counts_.end() ? 0 : counted->second;
-  const Duration timeout = min_idle_timeout * (1 << std::min(timeout_count, max_idle_timeout_doubling_count));
+  if (timed_out_addresses_.contains(address)) {
+    retry_policy_.record_timeout();
+    timed_out_addresses_.clear();
+  }
+  const bool is_viewer = kind_ == ClientKind::viewer;
+  const Duration attempt_timeout = retry_policy_.get_attempt_deadline(runtime_.now()) - runtime_.now();
+  const Duration suspicion_timeout = is_viewer ? max_suspicion_timeout : attempt_timeout;
+  // The clients of one server must not all leave it in the same instant.
+  const Duration jitter(runtime_.generate_random() % (suspicion_timeout / 8).count());
   auto server = std::make_unique<ServerConnection>(
-      runtime_, address, kind_ == ClientKind::viewer ? max_edge_silence : max_ingest_silence,
-      add_jitter(timeout, timeout / 8), jitter_, server_handlers_);
+      runtime_, address,
+      ServerConnection::Timeouts{is_viewer ? max_edge_silence : max_ingest_silence,
+                                 suspicion_timeout + jitter, attempt_timeout + jitter},
+      jitter_, server_handlers_);
   if (is_reading_paused_) server->set_reading_paused(true);
   server->set_lag_allowance(handshake_allowance_);
   server->send(Heartbeat{});
@@ -133,26 +147,59 @@ void ReconnectingConnection::advance_address() {
   address_ = addresses_[address_index_];
 }
 
-void ReconnectingConnection::start_hedge(const std::string& redirect) {
-  const auto is_untried = [this](const std::string& address) {
-    return address != address_ && std::ranges::count(hedged_addresses_, address) == 0;
-  };
-  if (!redirect.empty() && is_untried(redirect) && !has_failed_recently(redirect))
+void ReconnectingConnection::start_hedge(const std::string& redirect, Duration retry_after) {
+  if (hedge_cause_ == HedgeCause::none) return;
+  if (!redirect.empty() && redirect != address_ && !is_hedged(redirect) && !has_failed_recently(redirect) &&
+      hedged_addresses_.size() < max_hedge_count + max_redirect_count)
     return open_hedge(redirect, hedged_addresses_.size() + 1);
+  if (kind_ == ClientKind::viewer && (hedge_cause_ == HedgeCause::silence || connection_->is_suspected()))
+    return schedule_hedge(retry_after);
+  if (can_open_hedge() && retry_policy_.try_hedge(runtime_.now())) open_next_hedge();
+}
+
+void ReconnectingConnection::schedule_hedge(Duration retry_after) {
+  if (hedge_timer_->is_running()) return;
+  Duration min_delay{};
+  if (choose_hedge_address() == nullptr) {
+    hedged_addresses_.clear();
+    is_first_round_ = false;
+    min_delay = std::max(retry_after, min_round_interval);
+  }
+  hedge_timer_->start_at(retry_policy_.schedule_retry(runtime_.now(), runtime_.generate_random(), min_delay));
+}
+
+const std::string* ReconnectingConnection::choose_hedge_address() {
+  if (hedged_addresses_.size() >= max_hedge_count) return nullptr;
   // The clients of one server often share an address list, and would otherwise all load the next server.
   const size_t first_index = runtime_.generate_random() % addresses_.size();
   for (const bool may_have_failed : {false, true}) {
     for (size_t offset = 0; offset < addresses_.size(); ++offset) {
       const std::string& address = addresses_[(first_index + offset) % addresses_.size()];
-      if (is_untried(address) && (may_have_failed || !has_failed_recently(address)))
-        return open_hedge(address, accept_time_ ? redirect_counts::after_failure : redirect_count_);
+      if (address != address_ && !is_hedged(address) && (may_have_failed || !has_failed_recently(address)))
+        return &address;
     }
   }
+  // The current address may be that of a load balancer.
+  return is_first_round_ || is_hedged(address_) ? nullptr : &address_;
+}
+
+bool ReconnectingConnection::is_hedged(const std::string& address) const {
+  return std::ranges::count(hedged_addresses_, address) != 0 ||
+         std::ranges::count(hedges_, address, &ServerConnection::get_address) != 0;
+}
+
+bool ReconnectingConnection::can_open_hedge() const {
+  return kind_ == ClientKind::viewer ? hedges_.size() < max_open_hedge_count
+                                     : accept_time_ && hedges_.empty();
+}
+
+void ReconnectingConnection::open_next_hedge() {
+  if (const std::string* address = choose_hedge_address())
+    open_hedge(*address, accept_time_ ? redirect_counts::after_failure : redirect_count_);
 }
 
 void ReconnectingConnection::open_hedge(const std::string& address, uint8_t redirect_count) {
-  if (hedge_cause_ == HedgeCause::none || hedged_addresses_.size() == max_hedge_count) return;
-  if (kind_ == ClientKind::publisher && (!accept_time_ || !hedges_.empty())) return;
+  if (hedge_cause_ == HedgeCause::none || !can_open_hedge()) return;
   is_superseded_ = true;
   hedged_addresses_.push_back(address);
   hedges_.push_back(open(address, redirect_count));
@@ -176,27 +223,34 @@ void ReconnectingConnection::promote_hedge(const ServerConnection& hedge) {
   hedge_cause_ = HedgeCause::silence;
 }
 
-void ReconnectingConnection::cancel_hedges() {
+void ReconnectingConnection::stop_hedging() {
   hedge_cause_ = HedgeCause::none;
-  hedges_.clear();
   hedged_addresses_.clear();
+  is_first_round_ = true;
+  hedge_timer_->cancel();
+}
+
+void ReconnectingConnection::cancel_hedges() {
+  stop_hedging();
+  hedges_.clear();
 }
 
 void ReconnectingConnection::handle_frame(ServerConnection& server, const Frame& frame) {
   if (&server != connection_.get()) {
-    if (has_answer_) {
-      if (frame.type == Heartbeat::type) return;
-      const auto handle_refusal = [&](const auto& message) {
-        handle_hedge_refusal(server, message.redirect);
-      };
-      if (dispatch_frame<Error, SwitchServer>(frame, handle_refusal)) return;
+    if (has_answer_ && frame.type == Heartbeat::type) return;
+    if (has_answer_ && frame.type == SwitchServer::type)
+      return handle_hedge_refusal(server, {.redirect = decode<SwitchServer>(frame.body).redirect});
+    if (frame.type == Error::type) {
+      // That another server is full is no reason to abandon an attempt that has no answer yet.
+      const auto error = decode<Error>(frame.body);
+      if (has_answer_ || (kind_ == ClientKind::viewer && error.code == ErrorCode::capacity_exhausted))
+        return handle_hedge_refusal(server, error);
     }
     promote_hedge(server);
   }
   if (!std::exchange(has_answer_, true) || hedge_cause_ == HedgeCause::silence) {
     failure_times_.erase(address_);
-    hedge_cause_ = HedgeCause::none;
-    hedged_addresses_.clear();
+    stop_hedging();
     if (kind_ == ClientKind::viewer) hedges_.clear();
   }
 
@@ -218,19 +272,22 @@ void ReconnectingConnection::handle_frame(ServerConnection& server, const Frame&
   handlers_.on_loss(error, true);
 }
 
-void ReconnectingConnection::handle_hedge_refusal(const ServerConnection& hedge,
-                                                  const std::string& redirect) {
+void ReconnectingConnection::handle_hedge_refusal(const ServerConnection& hedge, const Error& refusal) {
+  const std::string& redirect = refusal.redirect;
   const std::string address = take_hedge(hedge)->get_address();
   const bool is_sent_back = redirect == address_ || has_failed_recently(redirect);
   if (is_sent_back && std::ranges::count(hedged_addresses_, address) == 1)
     return open_hedge(address, redirect_counts::declined);
-  start_hedge(redirect);
+  start_hedge(redirect, refusal.retry_after);
 }
 
 void ReconnectingConnection::handle_suspicion(const ServerConnection& server) {
   record_failure(server.get_address());
   if (&server == connection_.get() && handlers_.on_suspicion) handlers_.on_suspicion();
-  if (&server == connection_.get() && hedge_cause_ == HedgeCause::none) hedge_cause_ = HedgeCause::silence;
+  if (&server == connection_.get() && hedge_cause_ == HedgeCause::none) {
+    hedge_cause_ = HedgeCause::silence;
+    reset_backoff_if_stable();
+  }
   start_hedge({});
 }
 
@@ -238,13 +295,13 @@ void ReconnectingConnection::handle_failure(const ServerConnection& server, cons
                                             bool is_timeout) {
   record_failure(server.get_address());
   if (&server != connection_.get()) {
-    if (is_timeout) ++idle_timeout_counts_[server.get_address()];
+    if (is_timeout) timed_out_addresses_.insert(server.get_address());
     take_hedge(server);
     return start_hedge({});
   }
   const Error cause{.code = ErrorCode::unavailable, .message = fmt::format("{}: {}", address_, reason)};
   drop_connection();
-  if (is_timeout) ++idle_timeout_counts_[address_];
+  if (is_timeout) timed_out_addresses_.insert(address_);
   if (accept_time_) redirect_count_ = redirect_counts::after_failure;
   handlers_.on_loss(cause, false);
 }
@@ -271,10 +328,6 @@ bool ReconnectingConnection::follow_redirect(const std::string& redirect) {
     address_ = redirect;
   }
   return true;
-}
-
-Duration ReconnectingConnection::add_jitter(Duration base, Duration max_jitter) {
-  return base + Duration(runtime_.generate_random() % (max_jitter.count() + 1));
 }
 
 }  // namespace tracksplit

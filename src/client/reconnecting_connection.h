@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
+#include "base/core/retry_policy.h"
 #include "client/server_connection.h"
 #include "protocol/client/client_messages.h"
 
@@ -13,7 +15,7 @@ namespace tracksplit {
 ///
 /// A hedge repeats the request at another server while the current one is silent or has sent SwitchServer.
 /// The first hedge to be accepted replaces the current connection: its acceptance reaches on_frame without an
-/// on_loss.
+/// on_loss. Retries and hedges share one RetryPolicy.
 class ReconnectingConnection {
  public:
   /// on_frame and on_loss may destroy this object.
@@ -34,6 +36,8 @@ class ReconnectingConnection {
   enum class ClientKind : uint8_t {
     /// Its request fences its earlier connections, so it has one hedge at most and never cancels it.
     publisher,
+    /// Keeps a slow connection open beside its hedges, so that a busy edge never works for a viewer that has
+    /// left.
     viewer,
   };
 
@@ -67,29 +71,38 @@ class ReconnectingConnection {
   /// Whether the current connection, or the one just lost, was accepted.
   bool is_accepted() const { return accept_time_.has_value(); }
   const std::string& get_address() const { return address_; }
-  /// Retries since the last stable connection, redirects aside.
-  uint32_t get_failure_count() const { return failure_count_; }
+  /// Retries and a viewer's hedges since the last stable connection, redirects aside.
+  uint32_t get_failure_count() const { return retry_policy_.get_failure_count(); }
 
  private:
   std::unique_ptr<ServerConnection> open(const std::string& address, uint8_t redirect_count);
   void drop_connection();
+  void reset_backoff_if_stable();
   void advance_address();
 
   /// `redirect` is preferred to the next address.
-  void start_hedge(const std::string& redirect);
+  void start_hedge(const std::string& redirect, Duration retry_after = {});
+  /// For a viewer without a responsive connection, which hedges until it has one.
+  void schedule_hedge(Duration retry_after);
+  /// Returns null if the round has no further hedge.
+  const std::string* choose_hedge_address();
+  bool is_hedged(const std::string& address) const;
+  bool can_open_hedge() const;
+  void open_next_hedge();
   void open_hedge(const std::string& address, uint8_t redirect_count);
   std::unique_ptr<ServerConnection> take_hedge(const ServerConnection& hedge);
   void promote_hedge(const ServerConnection& hedge);
+  /// Opens no further hedge.
+  void stop_hedging();
   void cancel_hedges();
 
   void handle_frame(ServerConnection& server, const Frame& frame);
-  void handle_hedge_refusal(const ServerConnection& hedge, const std::string& redirect);
+  void handle_hedge_refusal(const ServerConnection& hedge, const Error& refusal);
   void handle_suspicion(const ServerConnection& server);
   void handle_failure(const ServerConnection& server, const std::string& reason, bool is_timeout);
   void record_failure(const std::string& address);
   bool has_failed_recently(const std::string& address) const;
   bool follow_redirect(const std::string& redirect);
-  Duration add_jitter(Duration base, Duration max_jitter);
 
   Runtime& runtime_;
   std::vector<std::string> addresses_;
@@ -97,14 +110,17 @@ class ReconnectingConnection {
   ClientKind kind_;
   ServerConnection::Handlers server_handlers_;
   JitterEstimator jitter_;
+  RetryPolicy retry_policy_;
   std::unique_ptr<ServerConnection> connection_;
   std::unique_ptr<Timer> backoff_timer_;
 
   enum class HedgeCause : uint8_t { none, silence, advice };
   HedgeCause hedge_cause_ = HedgeCause::none;
   std::vector<std::unique_ptr<ServerConnection>> hedges_;
-  /// The address of each hedge since `hedge_cause_` was set.
+  /// The address of each hedge of the current round. The first round starts when `hedge_cause_` is set.
   std::vector<std::string> hedged_addresses_;
+  bool is_first_round_ = true;
+  std::unique_ptr<Timer> hedge_timer_;
   bool has_answer_ = false;
   /// A request was sent after that of `connection_`.
   bool is_superseded_ = false;
@@ -112,15 +128,16 @@ class ReconnectingConnection {
   size_t address_index_ = 0;
   std::string address_;
   std::optional<Instant> accept_time_;
-  uint32_t failure_count_ = 0;
+  /// Calls of retry_connection since a server's `retry_after` was last honored.
+  size_t early_retry_count_ = 0;
   uint8_t redirect_count_ = 0;
   /// When servers last failed without sending an Error. Other servers may not have detected that yet.
   std::map<std::string, Instant> failure_times_;
 
   bool is_reading_paused_ = false;
   Duration handshake_allowance_{};
-  /// Per address: the silence of one server says nothing about the load of the next.
-  std::map<std::string, uint32_t> idle_timeout_counts_;
+  /// Since the idle timeout last doubled. The silence of one server says nothing about the load of the next.
+  std::set<std::string> timed_out_addresses_;
 };
 
 }  // namespace tracksplit

@@ -15,13 +15,14 @@ constexpr Duration max_path_jitter = 2 * default_timing.get_min_jitter();
 
 }  // namespace
 
-ServerConnection::ServerConnection(Runtime& runtime, std::string address, Duration max_silence,
-                                   Duration idle_timeout, JitterEstimator& jitter, const Handlers& handlers)
+ServerConnection::ServerConnection(Runtime& runtime, std::string address, const Timeouts& timeouts,
+                                   JitterEstimator& jitter, const Handlers& handlers)
     : runtime_(runtime),
       address_(std::move(address)),
-      max_silence_(max_silence),
-      idle_timeout_(idle_timeout),
-      random_delay_(runtime.generate_random() % (max_silence / 4).count()),
+      max_silence_(timeouts.max_silence),
+      max_suspicion_timeout_(timeouts.max_suspicion_timeout),
+      idle_timeout_(timeouts.idle_timeout),
+      random_delay_(runtime.generate_random() % (max_silence_ / 4).count()),
       jitter_(jitter),
       handlers_(handlers),
       connection_(runtime.connect(address_)),
@@ -42,6 +43,7 @@ void ServerConnection::mark_accepted(Duration extra_silence) {
   is_accepted_ = true;
   extra_silence = std::clamp(extra_silence, 0us, max_extra_silence);
   max_silence_ += extra_silence;
+  max_suspicion_timeout_ += extra_silence;
   idle_timeout_ += extra_silence;
   if (extra_silence >= min_burst_interval) connection_->delay_acknowledgements();
   restart_silence();
@@ -78,8 +80,8 @@ void ServerConnection::handle_frame(const Frame& frame) {
 
 Duration ServerConnection::get_suspicion_timeout() const {
   // A handshake takes several round trips of unknown length.
-  if (!is_accepted_) return idle_timeout_ / 2;
-  const Timing timing{.heartbeat_interval = max_silence_, .silence_timeout = idle_timeout_};
+  if (!is_accepted_) return max_suspicion_timeout_ / 2;
+  const Timing timing{.heartbeat_interval = max_silence_, .silence_timeout = max_suspicion_timeout_};
   const Duration jitter =
       std::max(jitter_.get_jitter(runtime_.get_observed_time()), path_jitter_.value_or(0us));
   return timing.get_suspicion_timeout(jitter) + random_delay_;
@@ -87,31 +89,34 @@ Duration ServerConnection::get_suspicion_timeout() const {
 
 void ServerConnection::restart_silence() {
   is_suspected_ = false;
-  last_receive_time_ = connection_->get_last_receive_time();
+  last_progress_time_ = connection_->get_last_progress_time();
   silence_start_ = runtime_.get_observed_time();
   stall_total_ = runtime_.now() - silence_start_;
   timer_->start_at(runtime_.now() + get_suspicion_timeout());
 }
 
-// The timer is not restarted per frame: it fires about once per timeout and looks at the last receive time.
+// The timer is not restarted per frame: it fires about once per timeout and looks at the last progress.
 void ServerConnection::check_silence() {
   const Instant observed_time = runtime_.get_observed_time();
-  const Instant receive_time = connection_->get_last_receive_time();
-  if (std::exchange(last_receive_time_, receive_time) != receive_time) {
+  const Instant progress_time = connection_->get_last_progress_time();
+  if (std::exchange(last_progress_time_, progress_time) != progress_time) {
     // Any stall of this loop since the last check counts in the server's favour.
-    silence_start_ = std::min(receive_time - stall_total_, observed_time);
+    silence_start_ = std::min(progress_time - stall_total_, observed_time);
   }
   stall_total_ = runtime_.now() - observed_time;
   // Only a slow link leaves a message incomplete for this long, and the lag shows only after the message.
-  const bool is_link_slow = receive_time - max_silence_ > last_frame_time_;
+  const bool is_link_slow = progress_time - max_silence_ > last_frame_time_;
   const Duration allowance = std::max(lag_allowance_, is_link_slow ? full_link_allowance : 0us);
   const Duration silence = observed_time - silence_start_ - busy_silence_ - allowance;
-  if (silence >= idle_timeout_)
-    return handlers_.on_failure(*this, fmt::format("no data for {} ms", idle_timeout_ / 1ms), true);
+  const Duration idle_timeout = connection_->get_phase() == ConnectionPhase::handshaking
+                                    ? std::max(idle_timeout_, max_handshake_queue_time + max_silence_)
+                                    : idle_timeout_;
+  if (silence >= idle_timeout)
+    return handlers_.on_failure(*this, fmt::format("no data for {} ms", idle_timeout / 1ms), true);
 
   const Duration suspicion_timeout = get_suspicion_timeout();
   const bool was_suspected = std::exchange(is_suspected_, silence >= suspicion_timeout);
-  const Duration delay = (is_suspected_ ? idle_timeout_ : suspicion_timeout) - silence;
+  const Duration delay = (is_suspected_ ? idle_timeout : suspicion_timeout) - silence;
   // The allowance of an incomplete message ends with that message.
   timer_->start_at(runtime_.now() + (is_link_slow ? std::min(delay, suspicion_timeout) : delay));
   if (is_suspected_ && !was_suspected) handlers_.on_suspicion(*this);

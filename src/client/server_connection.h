@@ -19,9 +19,18 @@ class ServerConnection {
     std::function<void(ServerConnection&, const std::string& reason, bool is_timeout)> on_failure;
   };
 
-  /// `max_silence` is that of a healthy server. `jitter` is shared by the connections of one client.
-  ServerConnection(Runtime& runtime, std::string address, Duration max_silence, Duration idle_timeout,
-                   JitterEstimator& jitter, const Handlers& handlers);
+  struct Timeouts {
+    /// That of a healthy server.
+    Duration max_silence;
+    /// Bounds the wait for on_suspicion, whatever the jitter. Half of it applies before the acceptance.
+    Duration max_suspicion_timeout;
+    /// Until on_failure.
+    Duration idle_timeout;
+  };
+
+  /// `jitter` is shared by the connections of one client.
+  ServerConnection(Runtime& runtime, std::string address, const Timeouts& timeouts, JitterEstimator& jitter,
+                   const Handlers& handlers);
   ~ServerConnection();
   ServerConnection(const ServerConnection&) = delete;
   ServerConnection& operator=(const ServerConnection&) = delete;
@@ -38,6 +47,7 @@ class ServerConnection {
   void set_reading_paused(bool is_paused);
 
   const std::string& get_address() const { return address_; }
+  bool is_suspected() const { return is_suspected_; }
 
  private:
   void handle_frame(const Frame& frame);
@@ -49,6 +59,7 @@ class ServerConnection {
   Runtime& runtime_;
   std::string address_;
   Duration max_silence_;
+  Duration max_suspicion_timeout_;
   Duration idle_timeout_;
   /// From the latest ServerBusy.
   Duration busy_silence_{};
@@ -65,7 +76,7 @@ class ServerConnection {
   bool is_accepted_ = false;
   bool is_suspected_ = false;
 
-  Instant last_receive_time_;
+  Instant last_progress_time_;
   /// The receive time of the last complete frame.
   Instant last_frame_time_ = Instant::max();
   /// In observed time.
