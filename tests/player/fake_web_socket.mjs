@@ -46,7 +46,7 @@ export class FakeWebSocket {
     this.sendMessage(25, rendition, encodeInteger(8, 1000 * roundTripMs));
   }
 
-  sendError(code, redirect = '', text = '') {
-    this.sendMessage(1, encodeInteger(2, code), encodeString(text), encodeInteger(8, 0), encodeString(redirect));
+  sendError(code, redirect = '', text = '', retryAfterMs = 0) {
+    this.sendMessage(1, encodeInteger(2, code), encodeString(text), encodeInteger(8, 1000 * retryAfterMs), encodeString(redirect));
   }
 }

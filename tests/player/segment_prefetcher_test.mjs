@@ -4,6 +4,7 @@ import { EventEmitter } from 'node:events';
 import { test } from 'node:test';
 
 import { makePlaylistLoader } from '../../web/player/hls_latency.js';
+import { RetryBudget } from '../../web/player/retry_policy.js';
 import { SegmentPrefetcher } from '../../web/player/segment_prefetcher.js';
 
 const Events = { FRAG_LOADING: 'loading', LEVEL_UPDATED: 'updated' };
@@ -23,7 +24,7 @@ function startPrefetcher(context, { duration, getResponse }) {
   const hls = Object.assign(new EventEmitter(), { loadLevel: 0, levels: [{ details: { fragments } }] });
   const lifetime = new AbortController();
   context.after(() => lifetime.abort());
-  const prefetcher = new SegmentPrefetcher(hls, { Events }, lifetime.signal);
+  const prefetcher = new SegmentPrefetcher(hls, { Events }, lifetime.signal, new RetryBudget());
   return {
     requests,
     listSegments(...numbers) {
@@ -56,6 +57,20 @@ test('a hedge replaces a slow request', async (context) => {
   listSegments(1);
   assert.equal(await loadSegment(1), 'hedge');
   assert.ok(requests[0].signal.aborted);
+});
+
+test('a refused hedge leaves the first request running', async (context) => {
+  let answerFirstRequest;
+  const { listSegments, loadSegment } = startPrefetcher(context, {
+    duration: 0.01,
+    getResponse: (_, { cache }) => {
+      if (cache === 'default') return new Promise((resolve) => { answerFirstRequest = resolve; });
+      setImmediate(() => answerFirstRequest(new Response('first')));
+      return new Response('', { status: 503 });
+    },
+  });
+  listSegments(1);
+  assert.equal(await loadSegment(1), 'first');
 });
 
 test('a refused segment is left to hls.js', async (context) => {

@@ -5,7 +5,7 @@ import { EdgeList } from '../../web/player/edge_list.js';
 import { StreamClient } from '../../web/player/stream_client.js';
 import { encodeInteger, encodeString, FakeWebSocket } from './fake_web_socket.mjs';
 
-const [UNAUTHORIZED, UNAVAILABLE, UNKNOWN_LANGUAGE, CURSOR_EXPIRED] = [8, 10, 12, 16];
+const [UNAUTHORIZED, CAPACITY_EXHAUSTED, UNAVAILABLE, UNKNOWN_LANGUAGE, CURSOR_EXPIRED] = [8, 9, 10, 12, 16];
 const KEYFRAME = 1;
 let sockets, events, client, isHttpReachable;
 
@@ -221,6 +221,38 @@ for (const isRefused of [true, false]) {
     assert.deepEqual(events.slice(-2), ['discontinuity', 1800]);
   });
 }
+
+test('stays within its budget if every edge accepts it and fails at once', async () => {
+  startWatching();
+  for (let [index, step] = [1, 0]; step < 1000; ++step) {
+    const socket = sockets.at(-1);
+    if (!socket.isClosed) {
+      if (sockets.length > 1) socket.acceptRequest(index).sendBundles(index++);
+      socket.onclose();
+    }
+    await advanceTime(10);
+  }
+  assert.ok(sockets.length > 15 && sockets.length <= 1 + 8 + 2 * 10, `socket_count=${sockets.length}`);
+});
+
+test('keeps its handshakes at busy edges open until one ends', async () => {
+  startWatching();
+  sockets[0].onclose();
+  await advanceTime(1500);
+  assert.deepEqual(getOpenHosts(), ['b', 'c', 'a']);
+  sockets[1].acceptRequest(1).sendBundles(1);
+  assert.deepEqual([sockets.length, getOpenHosts(), events.at(-1)], [4, ['b'], 1]);
+});
+
+test('says that the edge is full, and returns after its retry time', async () => {
+  startClient();
+  sockets[0].onopen();
+  sockets[0].sendError(CAPACITY_EXHAUSTED, '', '', 2000);
+  await advanceTime(1990);
+  assert.deepEqual([sockets.length, events], [1, ['full']]);
+  await advanceTime(1020);
+  assert.equal(sockets.length, 2);
+});
 
 test('does not replay an ended stream, and reports a token that expires meanwhile', () => {
   startWatching();

@@ -45,7 +45,7 @@ export class EdgeConnection {
   #videoPrefix = [];
   /** @type {TrackHeader | null} */
   #audioHeader = null;
-  /** An edge of an earlier release has only the best. @type {number} */
+  /** Until the edge names another. @type {number} */
   #rendition = Rendition.best;
 
   /**
@@ -71,7 +71,11 @@ export class EdgeConnection {
       return;
     }
     this.#socket.binaryType = 'arraybuffer';
-    this.#socket.onopen = () => { this.handshakeMs = performance.now() - this.startTime; };
+    this.#socket.onopen = () => {
+      this.handshakeMs = performance.now() - this.startTime;
+      // A slow handshake that has ended is progress, so it needs no hedge.
+      this.#restartTimer();
+    };
     this.#socket.onclose = () => onEvent(this, { type: 'failure' });
     this.#socket.onmessage = ({ data }) => {
       const event = this.#readEvent(data);
@@ -85,7 +89,7 @@ export class EdgeConnection {
   close() {
     clearTimeout(this.#timer);
     if (!this.#socket) return;
-    this.#socket.onclose = this.#socket.onmessage = null;
+    this.#socket.onopen = this.#socket.onclose = this.#socket.onmessage = null;
     this.#socket.close();
   }
 

@@ -1,15 +1,17 @@
 // The edges that a player knows, and which of them have failed. It outlives the player's sources.
 
+import { REFILL_INTERVAL_MS, RetryBudget } from './retry_policy.js';
 import { makeChannelUrl } from './source.js';
 
 /** @import { Settings } from './source.js' */
 
 const FAILURE_EXPIRY_MS = 5000;
 // Four probes at most are open, which is within a browser's six connections to one host.
-const PROBE_INTERVAL_MS = 500;
 const PROBE_TIMEOUT_MS = 2000;
 
 export class EdgeList {
+  retryBudget = new RetryBudget();
+
   #settings;
   /** @type {string[]} */
   #addresses = [];
@@ -79,13 +81,18 @@ export class EdgeList {
     const addresses = this.listAddresses(firstAddress);
     let [probeCount, isActive] = [0, true];
     const probeNextAddress = async () => {
+      if (!this.retryBudget.takeToken()) return;
       const address = addresses[probeCount % addresses.length];
       // The first probes may take longer, so that a very slow path is found too.
       const timeoutMs = probeCount++ < addresses.length ? 5 * PROBE_TIMEOUT_MS : PROBE_TIMEOUT_MS;
       const startTime = performance.now();
       if (await this.probeAddress(address, timeoutMs) && isActive) onReachable(address, performance.now() - startTime);
     };
-    const timer = setInterval(probeNextAddress, PROBE_INTERVAL_MS);
+    // The players of one edge start to search together.
+    let timer = setTimeout(() => {
+      timer = setInterval(probeNextAddress, REFILL_INTERVAL_MS);
+      probeNextAddress();
+    }, REFILL_INTERVAL_MS * (1 - Math.random() / 2));
     probeNextAddress();
     return () => {
       isActive = false;

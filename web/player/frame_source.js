@@ -6,6 +6,7 @@ import { MediaWriter } from './media_writer.js';
 import { Rendition, UnitFlag } from './messages.js';
 import { PlaybackSteering } from './playback_steering.js';
 import { ReplayGate } from './replay_gate.js';
+import { getRetryDelayMs } from './retry_policy.js';
 import { IS_FIREFOX, makeChannelUrl, MediaSourceClass, RETRY_DELAY_MS } from './source.js';
 import { StreamClient } from './stream_client.js';
 
@@ -247,7 +248,7 @@ export class FrameSource {
     this.#client.close();
     this.#endTimeline();
     this.#listener.onProblem('reconnecting');
-    setTimeout(() => this.#loading.signal.aborted || this.#listener.onRestart(), RETRY_DELAY_MS);
+    setTimeout(() => this.#loading.signal.aborted || this.#listener.onRestart(), getRetryDelayMs(0, RETRY_DELAY_MS));
   }
 
   #fallBackToHls() {

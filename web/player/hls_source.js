@@ -4,6 +4,7 @@ import { handleFatalErrors } from './hls_continuity.js';
 import { adaptLatency, getLatencyOptions, makePlaylistLoader, measureRoundTrip } from './hls_latency.js';
 import { HlsReplays } from './hls_replays.js';
 import { ReplayGate } from './replay_gate.js';
+import { getRetryDelayMs } from './retry_policy.js';
 import { SegmentPrefetcher } from './segment_prefetcher.js';
 import { getTokenProblem, makeChannelUrl, MediaSourceClass, MIN_SEEK_DISTANCE_S, RETRY_DELAY_MS } from './source.js';
 
@@ -176,7 +177,7 @@ export class HlsSource {
   /** Restarts at another edge if that serves the channel. A cut-off or full edge answers probes. @param {number} attempt */
   async #tryOtherEdge(attempt) {
     const addresses = this.#edges.listAddresses().filter((address) => address !== this.#address);
-    if (addresses.length === 0) return;
+    if (addresses.length === 0 || !this.#edges.retryBudget.takeToken()) return;
     const address = addresses[attempt % addresses.length];
     const response = await fetch(makeChannelUrl(this.#settings, 'index.m3u8', address),
       { signal: AbortSignal.timeout(POLL_TIMEOUT_MS), cache: 'no-store' }).catch(() => null);
@@ -201,7 +202,7 @@ export class HlsSource {
     }));
     adaptLatency(hls, HlsClass);
     /** @type {SegmentPrefetcher} */
-    const prefetcher = new SegmentPrefetcher(hls, HlsClass, this.#loading.signal);
+    const prefetcher = new SegmentPrefetcher(hls, HlsClass, this.#loading.signal, this.#edges.retryBudget);
     hls.on(Events.AUDIO_TRACKS_UPDATED, (_, { audioTracks }) => {
       this.languages = audioTracks.map((track) => ({ name: getOutputName(track), spokenLanguage: track.lang }));
       this.applySettings();
@@ -257,7 +258,7 @@ export class HlsSource {
       if (problem === 'stopped') this.#destroyHls();
       this.#listener.onProblem(endedPlaylistUrls && (response?.ok || problem === 'offline') ? 'ended' : problem);
       if (!this.#video.src) this.hls?.stopLoad();
-      await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS * (1 + Math.random())));
+      await new Promise((resolve) => setTimeout(resolve, getRetryDelayMs(attempt, RETRY_DELAY_MS)));
     }
   }
 

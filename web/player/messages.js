@@ -1,7 +1,8 @@
 // Decodes the messages of docs/integrating/browser-protocol.md. Times become media time in seconds.
 
 export const ErrorCode = Object.freeze({
-  invalidRequest: 7, unauthorized: 8, unknownChannel: 11, unknownLanguage: 12, channelEnded: 14, cursorExpired: 16, tooSlow: 17,
+  invalidRequest: 7, unauthorized: 8, capacityExhausted: 9, unknownChannel: 11, unknownLanguage: 12, channelEnded: 14,
+  cursorExpired: 16, tooSlow: 17,
 });
 export const UnitFlag = Object.freeze({ keyframe: 0x01, fallback: 0x04, withheld: 0x08, untranslated: 0x10, repeated: 0x20 });
 export const Rendition = Object.freeze({ best: 0, audioOnly: 255 });

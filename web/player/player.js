@@ -18,6 +18,7 @@ const PLAYBACK_TEXTS = {
 // These are shown over the picture.
 const PROBLEM_TEXTS = {
   reconnecting: 'The connection was lost. Reconnecting…',
+  full: 'Too many people are watching. Keep the page open, and the show will start by itself.',
   offline: 'No channel with this name is live. Check the name, or wait for it to start.',
   ended: 'The stream has ended.',
   stopped: 'The broadcaster has stopped this channel.',

@@ -1,6 +1,9 @@
 // Loads several video segments at once for hls.js. Its one request at a time cannot keep up on a long, lossy path.
 
-/** @import { default as Hls } from 'hls.js' */
+/**
+ * @import { default as Hls } from 'hls.js'
+ * @import { RetryBudget } from './retry_policy.js'
+ */
 
 // With the audio and three playlists, more would exceed a browser's six connections to one host.
 const PREFETCH_SEGMENT_COUNT = 2;
@@ -9,16 +12,22 @@ const REQUEST_TIMEOUT_MS = 20_000;
 
 /**
  * After an unlucky series of losses, one connection can stay slow for many seconds, so a second request races it.
- * @param {string} url @param {number} hedgeDelayMs @param {AbortController} requests
+ * @param {string} url @param {number} hedgeDelayMs @param {AbortController} requests @param {RetryBudget} budget
  */
-async function fetchWithHedge(url, hedgeDelayMs, requests) {
+async function fetchWithHedge(url, hedgeDelayMs, requests, budget) {
   /** @param {RequestCache} cache */
   const fetchBlob = (cache) => fetch(url, { cache, signal: requests.signal })
     .then((response) => (response.ok ? response.blob() : null)).catch(() => null);
   const timer = setTimeout(() => requests.abort(), REQUEST_TIMEOUT_MS);
-  // Without `no-store`, the browser's cache would make the hedge wait for the first request.
-  const hedge = new Promise((resolve) => setTimeout(resolve, hedgeDelayMs)).then(() => fetchBlob('no-store'));
-  const content = await Promise.race([fetchBlob('default'), hedge]);
+  const request = fetchBlob('default');
+  const fetchHedge = async () => {
+    await new Promise((resolve) => setTimeout(resolve, hedgeDelayMs));
+    // Without `no-store`, the browser's cache would make the hedge wait for the first request.
+    const content = !requests.signal.aborted && budget.takeToken() && await fetchBlob('no-store');
+    // A hedge that a busy edge refuses must not end the first request.
+    return content || request;
+  };
+  const content = await Promise.race([request, fetchHedge()]);
   clearTimeout(timer);
   requests.abort();
   return content;
@@ -26,12 +35,14 @@ async function fetchWithHedge(url, hedgeDelayMs, requests) {
 
 export class SegmentPrefetcher {
   #hls;
+  #budget;
   #loadingNumber = Infinity;
   /** By path. @type {Map<string, {number: number, request: AbortController, content: Promise<Blob | null>}>} */
   #segments = new Map();
 
-  /** @param {Hls} hls @param {typeof Hls} HlsClass @param {AbortSignal} signal */
-  constructor(hls, { Events }, signal) {
+  /** @param {Hls} hls @param {typeof Hls} HlsClass @param {AbortSignal} signal @param {RetryBudget} budget */
+  constructor(hls, { Events }, signal, budget) {
+    this.#budget = budget;
     this.#hls = hls;
     hls.on(Events.FRAG_LOADING, (_, { frag }) => {
       if (frag.type !== 'main' || frag.sn === 'initSegment') return;
@@ -70,7 +81,7 @@ export class SegmentPrefetcher {
       const distance = number - this.#loadingNumber;
       if (distance < 0 || distance > PREFETCH_SEGMENT_COUNT || this.#segments.has(path)) continue;
       const request = new AbortController();
-      const content = fetchWithHedge(url, 1000 * HEDGE_DELAY_IN_SEGMENTS * duration, request);
+      const content = fetchWithHedge(url, 1000 * HEDGE_DELAY_IN_SEGMENTS * duration, request, this.#budget);
       this.#segments.set(path, { number, request, content });
     }
   }

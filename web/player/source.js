@@ -1,7 +1,7 @@
 // What the player and its two sources, FrameSource and HlsSource, have in common.
 
 /**
- * @typedef {'reconnecting' | 'offline' | 'ended' | 'stopped' | 'suspended' | 'unplayable' | 'unsupported' |
+ * @typedef {'reconnecting' | 'full' | 'offline' | 'ended' | 'stopped' | 'suspended' | 'unplayable' | 'unsupported' |
  *   `token-${'early' | 'missing' | 'expired' | 'revoked' | 'invalid'}`} Problem
  * @typedef {{name: string, spokenLanguage?: string}} Language
  * @typedef {{track: string, content: string}} Mark

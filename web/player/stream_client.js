@@ -9,6 +9,7 @@
 import { EdgeConnection } from './edge_connection.js';
 import { LinkMonitor } from './link_monitor.js';
 import { ErrorCode, Rendition, UnitFlag } from './messages.js';
+import { getRetryDelayMs } from './retry_policy.js';
 import { getTokenProblem, RETRY_DELAY_MS } from './source.js';
 
 /**
@@ -35,7 +36,6 @@ const REDIRECT_DECLINED = 255;
 const MAX_BACKLOG_MS = 3000;
 // Lets a slow link deliver the backlog of one handshake before the next.
 const MIN_REPLACEMENT_AGE_MS = 2000;
-const MIN_BACKOFF_MS = 20;
 // TCP, TLS and the upgrade.
 const HANDSHAKE_ROUND_TRIP_COUNT = 3;
 // A shorter round trip may end at a load balancer beside the edge.
@@ -177,7 +177,9 @@ export class StreamClient {
     const address = this.#edges.listAddresses(preferredAddress)
       .find((candidate) => !usedAddresses.includes(candidate) && !this.#unreachableAddresses.has(candidate));
     if (address && this.#connections.size < MAX_CONNECTION_COUNT) {
-      this.#openConnection(address, this.#cursor ? REDIRECT_AFTER_FAILURE : 0);
+      const { retryBudget } = this.#edges;
+      if (retryBudget.takeToken()) return this.#openConnection(address, this.#cursor ? REDIRECT_AFTER_FAILURE : 0);
+      this.#connectAfter(retryBudget.getWaitMs(), preferredAddress);
     } else if (this.#unreachableAddresses.size > 0) {
       this.#endSearch ??= this.#edges.searchAddresses((found, probeMs) => this.#handleReachableAddress(found, probeMs));
     }
@@ -199,10 +201,16 @@ export class StreamClient {
   /** @param {number} minDelayMs */
   #scheduleRetry(minDelayMs) {
     if (!this.#needsConnection()) return;
+    const delayMs = getRetryDelayMs(this.#retryCount++, minDelayMs);
+    if (delayMs > 0) return this.#connectAfter(delayMs);
     clearTimeout(this.#retryTimer);
-    if (this.#retryCount++ === 0 && minDelayMs === 0) return this.#connectToNextAddress();
-    const delayMs = Math.max(minDelayMs, Math.min(MIN_BACKOFF_MS * 2 ** (this.#retryCount - 2), RETRY_DELAY_MS));
-    this.#retryTimer = setTimeout(() => this.#connectToNextAddress(), delayMs * (1 + Math.random()));
+    this.#connectToNextAddress();
+  }
+
+  /** @param {number} delayMs @param {string} [preferredAddress] */
+  #connectAfter(delayMs, preferredAddress) {
+    clearTimeout(this.#retryTimer);
+    this.#retryTimer = setTimeout(() => this.#connectToNextAddress(preferredAddress), delayMs);
   }
 
   /** @param {EdgeConnection} connection @param {Exclude<EdgeEvent, Refusal>} event */
@@ -360,15 +368,16 @@ export class StreamClient {
       if (!this.#edges.hasFailed(redirect)) return this.#openConnection(redirect, followedCount + 1);
       if (!connection.cursor) return this.#openConnection(connection.address, REDIRECT_DECLINED);
     }
-    this.#handleFailure(connection, retryAfterMs);
+    this.#handleFailure(connection, retryAfterMs, code === ErrorCode.capacityExhausted ? 'full' : 'reconnecting');
   }
 
-  /** @param {EdgeConnection} connection @param {number} retryAfterMs */
-  #handleFailure(connection, retryAfterMs) {
+  /** @param {EdgeConnection} connection @param {number} retryAfterMs @param {Problem} problem */
+  #handleFailure(connection, retryAfterMs, problem = 'reconnecting') {
     this.#closeConnection(connection);
     this.#edges.recordFailure(connection.address);
     this.#scheduleRetry(retryAfterMs);
-    if (this.#isDisconnected()) this.#listener.onProblem('reconnecting');
+    // A player with a picture keeps it for the next edge.
+    if (this.#isDisconnected()) this.#listener.onProblem(this.#cursor ? 'reconnecting' : problem);
   }
 
   #isDisconnected() {
