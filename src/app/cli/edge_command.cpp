@@ -2,6 +2,7 @@
 #include "app/cli/node_runner.h"
 #include "app/cli/node_security.h"
 #include "app/config/default_addresses.h"
+#include "base/core/usable_cores.h"
 #include "media/hls/hls_server.h"
 #include "roles/edge/edge.h"
 
@@ -14,6 +15,12 @@ struct EdgeFlags {
   std::string http_listen_address;
 };
 
+Duration read_cpu_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
+}
+
 void run_edge(const EdgeFlags& flags) {
   NodeRunner runner(flags.node, Role::edge);
   EdgeOptions options = runner.get_config().edge;
@@ -21,6 +28,11 @@ void run_edge(const EdgeFlags& flags) {
   options.links = runner.get_config().links;
   options.client_listen_address = flags.client_listen_address;
   EventLoop& loop = runner.get_loop();
+  options.core_count =
+      std::min(get_usable_cores(), static_cast<double>(loop.get_options().write_thread_count));
+  options.read_cpu_times = [] {
+    return CpuTimes{read_cpu_clock(CLOCK_THREAD_CPUTIME_ID), read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID)};
+  };
   std::optional<Edge> edge;
   std::optional<HlsServer> http;
   if (!flags.http_listen_address.empty()) {

@@ -72,6 +72,7 @@ void read_edge(const ConfigTable& table, EdgeOptions& options) {
   table.read("max_direct_edge_count", options.max_direct_edge_count, 1);
   table.read("relay_fanout", options.relay_fanout, 2, 64);
   table.read("spread_viewer_count", options.spread_viewer_count, 1);
+  table.read("spread_mbit_s", options.spread_mbit_s, 1);
   table.read("max_hls_stream_count", options.max_hls_stream_count, 1);
   table.read("max_http_connection_count", options.max_http_connection_count, 1);
   table.read("drain_duration_s", options.drain_duration, 0us, 600s);

@@ -29,8 +29,9 @@ class Edge::Impl {
         topology_(runtime, directory, options_),
         feeds_(runtime, directory, links_, topology_, options_),
         relay_(runtime, directory, feeds_),
-        admission_(runtime, feeds_, topology_, options_),
         write_groups_(runtime, options_),
+        load_(runtime, feeds_, write_groups_, options_),
+        admission_(runtime, feeds_, topology_, load_, options_),
         context_{runtime,   directory,  options_,      feeds_,
                  topology_, admission_, write_groups_, [this](uint64_t id) { sessions_.erase(id); }},
         listener_(runtime.listen_for_clients(options_.client_listen_address, [this](auto connection) {
@@ -98,7 +99,7 @@ class Edge::Impl {
         .role = Role::edge,
         .node_id = directory_.get_self_id(),
         .is_ready = is_registered && !admission_.is_draining(),
-        .item_count = admission_.get_viewer_count(),
+        .item_count = load_.get_viewer_count(),
         .counters = {{"admitted_viewer_count", viewers.admitted_viewer_count},
                      {"refused_viewer_count", viewers.refused_viewer_count},
                      {"slow_viewer_count", viewers.slow_viewer_count},
@@ -119,6 +120,7 @@ class Edge::Impl {
                    {"relay_subscriber_count", relay_.get_subscriber_count()},
                    {"cached_bytes", feeds.cached_byte_count},
                    {"write_interval_ms", write_groups_.get_write_interval() / 1ms},
+                   {"viewer_load", load_.predict_load()},
                    {"utilization", runtime_.get_utilization()}},
         .histograms = {{"feed_gap", feeds_.get_gaps().collect_metric()}},
         .details = {{"client_address", options_.node.get_advertised_address(get_client_address())},
@@ -194,7 +196,7 @@ class Edge::Impl {
   }
 
   NodeLoad get_load() const {
-    const auto viewer_count = static_cast<uint32_t>(admission_.get_viewer_count());
+    const auto viewer_count = static_cast<uint32_t>(load_.get_viewer_count());
     const float share = static_cast<float>(viewer_count) / static_cast<float>(options_.max_viewer_count);
     return {.item_count = viewer_count,
             .pressure = std::max(share, runtime_.get_utilization()),
@@ -230,8 +232,9 @@ class Edge::Impl {
   EdgeTopology topology_;
   FeedPool feeds_;
   RelayServer relay_;
-  ViewerAdmission admission_;
   WriteGroupPool write_groups_;
+  EdgeLoad load_;
+  ViewerAdmission admission_;
   ViewerContext context_;
   std::map<uint64_t, std::unique_ptr<ViewerSession>> sessions_;
   uint64_t next_session_id_ = 0;

@@ -17,6 +17,12 @@ inline constexpr Duration viewer_heartbeat_interval = max_edge_silence - viewer_
 /// A viewer's connection is given no further bundle while this much is queued.
 inline constexpr size_t max_viewer_queue_size = 256 * 1024;
 
+struct CpuTimes {
+  /// Of the event loop's thread.
+  Duration loop{};
+  Duration process{};
+};
+
 /// docs/internals/edge.md explains how these act together.
 struct EdgeOptions {
   NodeOptions node;
@@ -29,6 +35,11 @@ struct EdgeOptions {
   /// Optional. Receives the HTTP addresses of some other edges after each change of a node.
   std::function<void(std::vector<std::string>)> on_edges_change;
   LinkOptions links;
+  /// Optional; called on the event loop. Without it, only max_viewer_count and the loop's lag limit the
+  /// viewers.
+  std::function<CpuTimes()> read_cpu_times;
+  /// The cores that can write to viewers.
+  double core_count = 1;
   uint32_t max_viewer_count = 18'000;
   /// If nonzero, each viewer gets one write per interval instead of one per bundle. That multiplies the
   /// viewers per core, but adds up to this much delay, so it is off by default. Set it to 350 ms where
@@ -52,6 +63,9 @@ struct EdgeOptions {
   uint32_t relay_fanout = 8;
   /// With more edges: the viewers of one channel beyond which an edge passes new ones to its children.
   uint32_t spread_viewer_count = 2'000;
+  /// The same for viewers that another edge has sent, by their total bitrate. Gathering more of them saves
+  /// little, and would load one machine's network with a whole channel (journal/edge-relays.md).
+  uint32_t spread_mbit_s = 250;
   /// The channels that the edge packages as HLS at one time, and its HTTP connections.
   uint32_t max_hls_stream_count = 256;
   uint32_t max_http_connection_count = 16'000;

@@ -27,6 +27,8 @@ class EdgeTopology {
     const size_t count = get_edges().size();
     return count + avoided_count_ > options_.max_direct_edge_count;
   }
+  /// Those that are up and not avoided.
+  size_t count_edges() { return get_edges().size(); }
   bool has_down_edge() const;
   /// Rank 0 is the root, and rank 1 replaces it when it is marked down. Null if this edge has that rank or a
   /// lower one, or if there are no trees.

@@ -10,10 +10,15 @@ namespace {
 
 /// The redirects that a client follows: to the root, and then to a leaf of a tree of 585 edges.
 constexpr uint8_t max_redirect_count = 4;
-constexpr Duration lag_measurement_interval = 50ms;
-/// Utilization does not show overload: a saturated edge sends several bundles per write and keeps up.
 constexpr Duration max_loop_lag = 150ms;
 constexpr Duration min_retry_delay = 500ms;
+/// Clients add up to a half, and capacity that becomes free is to be in use again within 5 s.
+constexpr Duration max_retry_delay = 3s;
+/// Refused viewers return this far apart on each core, so their TLS handshakes take about a tenth of it.
+constexpr Duration retry_spacing = 4ms;
+/// All edges together send about this many viewers per window to a channel's first edge.
+constexpr size_t max_gathered_count = 400;
+constexpr Duration gathering_window = 1s;
 /// Above every bundle and salvage index, and low enough that no range from a cursor overflows.
 constexpr BundleIndex max_cursor_index = 2 * first_salvage_bundle;
 
@@ -26,46 +31,48 @@ bool is_valid_cursor_index(BundleIndex index) {
 }  // namespace
 
 ViewerAdmission::ViewerAdmission(Runtime& runtime, const FeedPool& feeds, EdgeTopology& topology,
-                                 const EdgeOptions& options)
+                                 EdgeLoad& load, const EdgeOptions& options)
     : runtime_(runtime),
       feeds_(feeds),
       topology_(topology),
+      load_(load),
       options_(options),
-      last_measurement_time_(runtime.now()),
-      measurement_timer_(runtime, lag_measurement_interval, [this] { measure_loop_lag(); }) {}
+      gathering_window_end_(runtime.now()),
+      last_retry_time_(runtime.now()) {}
 
 std::optional<Error> ViewerAdmission::admit_viewer(const WatchRequest& request, ChannelId channel,
-                                                   ViewerProtocol protocol) {
+                                                   ViewerProtocol protocol, bool is_internal) {
   if (request.cursor && !is_valid_cursor_index(request.cursor->next_bundle)) {
     return Error{.code = ErrorCode::invalid_request,
                  .message = fmt::format("the cursor's next_bundle={} exceeds {}", request.cursor->next_bundle,
                                         max_cursor_index)};
   }
   if (is_draining_) return make_redirect(protocol, "this edge is draining");
-  if (const NodeEntry* edge = find_steering_target(request, channel)) {
+  // The packager serves HLS viewers that are already watching, and max_hls_stream_count bounds it.
+  const std::optional<std::string> limit = is_internal ? std::nullopt : find_exceeded_limit(request, channel);
+  if (const NodeEntry* edge = find_steering_target(request, channel, limit.has_value())) {
     const std::string& address = get_viewer_address(*edge, protocol);
     if (!address.empty())
       return Error{
           .code = ErrorCode::unavailable, .message = "another edge serves this channel", .redirect = address};
   }
-  if (viewer_count_ >= options_.max_viewer_count) {
-    return refuse_for_capacity(request, protocol,
-                               fmt::format("max_viewer_count={}", options_.max_viewer_count));
-  }
-  // Viewers that resume were admitted before, so they may use the headroom.
-  if (!request.cursor && loop_lag_ > max_loop_lag) {
-    return refuse_for_capacity(request, protocol,
-                               fmt::format("processor time: loop_lag_ms={}", loop_lag_ / 1ms));
-  }
-  ++viewer_count_;
-  ++viewer_counts_by_channel_[request.channel];
+  if (limit) return refuse_for_capacity(request, protocol, *limit);
+  load_.add_viewer(request.channel, channel);
   return std::nullopt;
 }
 
-void ViewerAdmission::release_viewer(const std::string& channel_name) {
-  TRACKSPLIT_CHECK(viewer_count_ > 0 && viewer_counts_by_channel_.contains(channel_name));
-  --viewer_count_;
-  if (--viewer_counts_by_channel_.at(channel_name) == 0) viewer_counts_by_channel_.erase(channel_name);
+std::optional<std::string> ViewerAdmission::find_exceeded_limit(const WatchRequest& request,
+                                                                ChannelId channel) {
+  if (load_.get_viewer_count() >= options_.max_viewer_count)
+    return fmt::format("max_viewer_count={}", options_.max_viewer_count);
+  // A viewer with a cursor has lost its edge, and may use the reserve.
+  const bool is_resuming = request.cursor.has_value();
+  const double max_load = is_resuming ? 1 : EdgeCapacity::get_admission_limit(topology_.count_edges());
+  if (const double load = load_.predict_load(channel); load > max_load)
+    return fmt::format("processor time: load={:.2f} exceeds max_load={:.2f}", load, max_load);
+  if (load_.get_loop_lag() > (is_resuming ? 2 : 1) * max_loop_lag || (!is_resuming && load_.is_saturated()))
+    return fmt::format("processor time: loop_lag_ms={}", load_.get_loop_lag() / 1ms);
+  return std::nullopt;
 }
 
 Error ViewerAdmission::make_redirect(ViewerProtocol protocol, std::string reason) {
@@ -78,7 +85,8 @@ Error ViewerAdmission::make_redirect(ViewerProtocol protocol, std::string reason
   return error;
 }
 
-const NodeEntry* ViewerAdmission::find_steering_target(const WatchRequest& request, ChannelId channel) {
+const NodeEntry* ViewerAdmission::find_steering_target(const WatchRequest& request, ChannelId channel,
+                                                       bool is_full) {
   // A viewer whose edge has failed is served at once, and moves later.
   if (request.redirect_count == 0) {
     if (const NodeEntry* edge = topology_.find_substitute(request.channel)) return edge;
@@ -90,13 +98,24 @@ const NodeEntry* ViewerAdmission::find_steering_target(const WatchRequest& reque
     // The directory lists a failed root for seconds. Its viewers gather on the next edge, so that the leader
     // gains one subscriber instead of one per edge that they try.
     const size_t rank = request.redirect_count == redirect_counts::after_failure ? 1 : 0;
-    if (const NodeEntry* edge = topology_.find_ranked_edge(request.channel, rank)) return edge;
+    const NodeEntry* edge = topology_.find_ranked_edge(request.channel, rank);
+    if (edge != nullptr && count_gathered_viewer(channel)) return edge;
   }
-  const auto found = viewer_counts_by_channel_.find(request.channel);
-  const bool has_large_audience =
-      found != viewer_counts_by_channel_.end() && found->second >= options_.spread_viewer_count;
-  const bool is_busy = is_loop_busy(runtime_.get_utilization()) || viewer_count_ >= options_.max_viewer_count;
+  const Audience audience = load_.get_audience(request.channel);
+  const double mbit_s = static_cast<double>(audience.viewer_count) * audience.rate.bytes_per_second * 8 / 1e6;
+  const bool has_large_audience = audience.viewer_count >= options_.spread_viewer_count ||
+                                  (!is_first_request(request) && mbit_s >= options_.spread_mbit_s);
+  const bool is_busy = is_full || is_loop_busy(runtime_.get_utilization());
   return has_large_audience || is_busy ? topology_.choose_child(request.channel) : nullptr;
+}
+
+// Otherwise a flash crowd would pass through one edge, and be limited by that edge's TLS handshakes.
+bool ViewerAdmission::count_gathered_viewer(ChannelId channel) {
+  if (runtime_.now() >= gathering_window_end_) {
+    gathered_counts_.clear();
+    gathering_window_end_ = runtime_.now() + gathering_window;
+  }
+  return ++gathered_counts_[channel] <= 1 + max_gathered_count / (topology_.count_edges() + 1);
 }
 
 Error ViewerAdmission::refuse_for_capacity(const WatchRequest& request, ViewerProtocol protocol,
@@ -106,18 +125,13 @@ Error ViewerAdmission::refuse_for_capacity(const WatchRequest& request, ViewerPr
   // A viewer is redirected for capacity only once, because more redirects would add load to full edges.
   if (error.redirect.empty() || !is_first_request(request)) {
     error.redirect.clear();
-    // The random part keeps refused viewers from returning together.
-    error.retry_after =
-        min_retry_delay + Duration(runtime_.generate_random() % (3 * min_retry_delay).count());
+    const Instant now = runtime_.now();
+    last_retry_time_ =
+        std::clamp(last_retry_time_ + std::chrono::ceil<Duration>(retry_spacing / options_.core_count),
+                   now + min_retry_delay, now + max_retry_delay);
+    error.retry_after = last_retry_time_ - now;
   }
   return error;
-}
-
-void ViewerAdmission::measure_loop_lag() {
-  const Duration elapsed = runtime_.now() - std::exchange(last_measurement_time_, runtime_.now());
-  // The bound keeps a single pause from counting as overload.
-  const Duration lag = std::min(elapsed - lag_measurement_interval, 3 * max_loop_lag);
-  loop_lag_ += (lag - loop_lag_) / 8;
 }
 
 }  // namespace tracksplit

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "roles/edge/feed_pool.h"
+#include "roles/edge/edge_load.h"
 
 namespace tracksplit {
 
@@ -12,38 +12,41 @@ inline const std::string& get_viewer_address(const NodeEntry& edge, ViewerProtoc
 /// Decides whether this edge serves a viewer, and otherwise where the viewer should go.
 class ViewerAdmission {
  public:
-  ViewerAdmission(Runtime& runtime, const FeedPool& feeds, EdgeTopology& topology,
+  ViewerAdmission(Runtime& runtime, const FeedPool& feeds, EdgeTopology& topology, EdgeLoad& load,
                   const EdgeOptions& options);
 
   /// Returns the refusal, or counts the viewer until release_viewer.
-  std::optional<Error> admit_viewer(const WatchRequest& request, ChannelId channel, ViewerProtocol protocol);
+  std::optional<Error> admit_viewer(const WatchRequest& request, ChannelId channel, ViewerProtocol protocol,
+                                    bool is_internal);
   static bool is_first_request(const WatchRequest& request) {
     return request.redirect_count == 0 || request.redirect_count == redirect_counts::after_failure;
   }
-  void release_viewer(const std::string& channel_name);
+  void release_viewer(const std::string& channel_name) { load_.remove_viewer(channel_name); }
   /// Returns an `unavailable` error that names another edge, if there is one.
   Error make_redirect(ViewerProtocol protocol, std::string reason);
   void start_draining() { is_draining_ = true; }
 
   bool is_draining() const { return is_draining_; }
-  size_t get_viewer_count() const { return viewer_count_; }
 
  private:
-  const NodeEntry* find_steering_target(const WatchRequest& request, ChannelId channel);
+  const NodeEntry* find_steering_target(const WatchRequest& request, ChannelId channel, bool is_full);
+  /// Returns false once so many viewers ask for `channel` that the edge had better serve them itself.
+  bool count_gathered_viewer(ChannelId channel);
+  /// Returns the limit that one more viewer would exceed.
+  std::optional<std::string> find_exceeded_limit(const WatchRequest& request, ChannelId channel);
   Error refuse_for_capacity(const WatchRequest& request, ViewerProtocol protocol, std::string reason);
-  void measure_loop_lag();
 
   Runtime& runtime_;
   const FeedPool& feeds_;
   EdgeTopology& topology_;
+  EdgeLoad& load_;
   const EdgeOptions& options_;
   bool is_draining_ = false;
-  size_t viewer_count_ = 0;
-  std::map<std::string, size_t> viewer_counts_by_channel_;
-  /// How late timers run, smoothed.
-  Duration loop_lag_{};
-  Instant last_measurement_time_;
-  PeriodicTimer measurement_timer_;
+  /// The viewers that were sent to each channel's first edges in the current window.
+  std::map<ChannelId, size_t> gathered_counts_;
+  Instant gathering_window_end_;
+  /// When the last refused viewer is due to return.
+  Instant last_retry_time_;
 };
 
 }  // namespace tracksplit

@@ -190,7 +190,7 @@ void ViewerSession::resolve_channel() {
   if (const auto* error = std::get_if<Error>(&*result)) return close(*error);
   const auto& target = std::get<WatchTarget>(*result);
   if (const auto refusal =
-          context_.admission.admit_viewer(request_, target.incarnation, writer_.get_protocol()))
+          context_.admission.admit_viewer(request_, target.incarnation, writer_.get_protocol(), is_internal_))
     return close(*refusal);
   is_admitted_ = true;
   ++context_.counters.admitted_viewer_count;

@@ -55,10 +55,15 @@ ScriptedChannel& EdgeFixture::add_channel(ChannelId id, const std::string& name)
   return channels[id];
 }
 
-EdgeFixture::EdgeNode& EdgeFixture::add_edge(EdgeOptions options) {
+EdgeFixture::EdgeNode& EdgeFixture::add_edge(EdgeOptions options, const HostOptions& host_options) {
   EdgeNode& node = edges.emplace_back();
   options.node.name = "edge" + std::to_string(edges.size());
-  node.host = &simulation.add_host(options.node.name);
+  node.host = &simulation.add_host(options.node.name, host_options);
+  if (host_options.cpu_costs) {
+    options.read_cpu_times = [host = node.host] {
+      return CpuTimes{host->get_charged_cpu_time(), host->get_charged_cpu_time()};
+    };
+  }
   node.directory = std::make_unique<SharedDirectory>(view, NodeId{100 + edges.size()});
   if (protocol == ViewerProtocol::browser) {
     node.browser_port = std::make_unique<BrowserPort>(*node.host, node.edge);

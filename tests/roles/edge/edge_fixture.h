@@ -125,7 +125,8 @@ class EdgeFixture : public testing::Test {
   explicit EdgeFixture(ViewerProtocol viewer_protocol = ViewerProtocol::native);
 
   ScriptedChannel& add_channel(ChannelId id, const std::string& name = "news");
-  EdgeNode& add_edge(EdgeOptions options = {});
+  /// With HostOptions::cpu_costs, the edge measures its capacity.
+  EdgeNode& add_edge(EdgeOptions options = {}, const HostOptions& host_options = {});
   /// Empty fields default to channel "news", language "es" and all edges in order.
   Recording& add_viewer(ViewerOptions options = {});
   void elect_leader(ScriptedChannel& channel, size_t merger_index);
