@@ -47,6 +47,8 @@ class BrowserConnection final : public FramedConnection {
     is_paused ? transport_->set_reading_paused(true) : resume_timer_->start_at(runtime_.now());
   }
   Instant get_last_receive_time() const override { return transport_->get_last_receive_time(); }
+  ConnectionPhase get_phase() const override { return transport_->get_phase(); }
+  Instant get_last_progress_time() const override { return transport_->get_last_progress_time(); }
 
  private:
   void schedule_flush() override {
