@@ -79,7 +79,11 @@ std::optional<TlsFiles> find_node_tls_files(const NodeFlags& flags, Role role) {
 EventLoopOptions make_loop_options(const NodeFlags& flags, const Config& config, Role role) {
   EventLoopOptions options = config.event_loops.at(role);
   const TlsFiles node_files = find_node_tls_files(flags, role).value_or(TlsFiles{});
-  if (!node_files.certificate.empty()) options.tls = std::make_shared<TlsContext>(TlsUsage::peer, node_files);
+  // A coordinator carries no media.
+  const std::filesystem::path cipher_module =
+      role == Role::coordinator ? "" : get_library_path("libtracksplit_aes_gcm.so");
+  if (!node_files.certificate.empty())
+    options.tls = std::make_shared<TlsContext>(TlsUsage::peer, node_files, 1, cipher_module);
   if (role != Role::ingest && role != Role::edge) return options;
   const SecurityConfig& security = config.security;
   const TlsFiles server_files =
@@ -87,9 +91,8 @@ EventLoopOptions make_loop_options(const NodeFlags& flags, const Config& config,
           ? node_files
           : TlsFiles{.certificate = security.client_certificate, .key = security.client_key};
   if (security.is_client_tls_enabled && !server_files.certificate.empty()) {
-    options.client_port_tls =
-        std::make_shared<TlsContext>(TlsUsage::server, server_files, options.handshake_thread_count,
-                                     role == Role::edge ? get_library_path("libtracksplit_aes_gcm.so") : "");
+    options.client_port_tls = std::make_shared<TlsContext>(TlsUsage::server, server_files,
+                                                           options.handshake_thread_count, cipher_module);
   }
   return options;
 }

@@ -14,8 +14,8 @@ namespace {
 
 namespace http = boost::beast::http;
 
-constexpr size_t max_header_size = 8 * 1024;
-constexpr size_t max_ciphertext_size = 128 * 1024;
+/// Browsers send all cookies of the parent domain, too.
+constexpr size_t max_header_size = 32 * 1024;
 /// One event may answer thousands of requests. The loop's other work, such as heartbeats, runs between
 /// batches.
 constexpr size_t max_write_batch_size = 128;
@@ -119,11 +119,8 @@ class HttpServer::Session {
 
   /// May destroy this object.
   void advance_state() {
-    ByteQueue& wire_output = tls_ ? tls_->get_output() : output_;
-    do {
-      if (tls_) tls_->encrypt(output_, max_ciphertext_size);
-      if (send_queue(socket_.get(), wire_output) != 0) return destroy_connection();
-    } while (wire_output.empty() && !output_.empty());
+    const ByteQueue& wire_output = tls_ ? tls_->get_output() : output_;
+    if (send_plaintext(socket_.get(), tls_.get(), output_) != 0) return destroy_connection();
     server_.loop_.get_poller().set_events(socket_.get(), EPOLLIN | (wire_output.empty() ? 0U : EPOLLOUT));
     if (is_awaiting_response_ || !wire_output.empty()) return;
     is_last_request_ ? static_cast<void>(shutdown(socket_.get(), SHUT_WR)) : parse_request();
@@ -144,7 +141,9 @@ class HttpServer::Session {
       const unsigned status = error == http::error::body_limit     ? 413
                               : error == http::error::header_limit ? 431
                                                                    : 400;
-      return send_response(HttpResponse::from_text(status, "invalid request: " + error.message() + "\n"));
+      HttpResponse response = HttpResponse::from_text(status, "invalid request: " + error.message() + "\n");
+      response.headers = server_.options_.error_headers;
+      return send_response(response);
     }
     const HttpRequest request = parser_->take_request();
     parser_.reset();

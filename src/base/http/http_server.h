@@ -19,6 +19,8 @@ struct HttpServerOptions {
   /// Null is plaintext.
   std::shared_ptr<const TlsContext> tls;
   TransportOptions transport;
+  /// For the responses to malformed or oversized requests, which no handler sees.
+  decltype(HttpResponse::headers) error_headers;
   /// The servers that are given copies of one set of options share max_connection_count.
   std::shared_ptr<std::atomic<size_t>> connection_count = std::make_shared<std::atomic<size_t>>();
 };

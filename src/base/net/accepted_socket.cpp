@@ -16,6 +16,24 @@ size_t decrypt_socket_input(int socket, TlsSession& tls, std::span<const uint8_t
   return size;
 }
 
+void send_ciphertext(int socket, TlsSession& tls, std::span<const uint8_t> ciphertext) {
+  if (ciphertext.empty()) return;
+  // After a failure, sending the output fails too.
+  const size_t size = std::max<ssize_t>(send(socket, ciphertext.data(), ciphertext.size(), MSG_NOSIGNAL), 0);
+  tls.get_output().append(ciphertext.data() + size, ciphertext.size() - size);
+}
+
+int send_plaintext(int socket, TlsSession* tls, ByteQueue& plaintext) {
+  if (tls == nullptr) return send_queue(socket, plaintext);
+  TlsSession::CiphertextBuffer ciphertext;
+  for (;;) {
+    const int error = send_queue(socket, tls->get_output());
+    if (error != 0) tls->get_output() = {};
+    if (error != 0 || !tls->get_output().empty() || plaintext.empty()) return error;
+    send_ciphertext(socket, *tls, std::span(ciphertext).first(tls->encrypt_batch(plaintext, ciphertext)));
+  }
+}
+
 bool receive_plaintext(int socket, TlsSession* tls, std::string& plaintext) {
   std::array<uint8_t, TlsSession::max_record_size> received;
   const ssize_t size = recv(socket, received.data(), received.size(), 0);

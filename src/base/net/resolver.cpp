@@ -4,6 +4,7 @@
 #include <system_error>
 
 #include "base/core/helper_thread.h"
+#include "base/net/monotonic_clock.h"
 
 namespace tracksplit {
 namespace {
@@ -43,9 +44,15 @@ void Resolver::start_prefetches() {
 std::vector<SocketAddress> Resolver::find_last_result(const std::string& address) {
   const auto found = last_results_.find(address);
   if (found == last_results_.end()) return {};
-  std::vector<SocketAddress> addresses = found->second;
+  std::vector<SocketAddress> addresses = found->second.addresses;
   rotate_addresses(address, addresses);
   return addresses;
+}
+
+std::optional<Duration> Resolver::find_last_result_age(const std::string& address) const {
+  const auto found = last_results_.find(address);
+  return found == last_results_.end() ? std::nullopt
+                                      : std::optional(read_monotonic_clock() - found->second.time);
 }
 
 void Resolver::resolve_address(const std::string& address, LifetimeToken caller, Handler on_result) {
@@ -73,7 +80,7 @@ void Resolver::finish_lookup(const std::string& address, Result result) {
   const auto request = handlers_by_address_.extract(address);
   if (const auto* addresses = std::get_if<std::vector<SocketAddress>>(&result)) {
     if (last_results_.size() >= max_last_result_count) last_results_.erase(last_results_.begin());
-    last_results_[address] = *addresses;
+    last_results_[address] = {*addresses, read_monotonic_clock()};
   }
   start_prefetches();
   for (const auto& [caller, handler] : request.mapped()) {

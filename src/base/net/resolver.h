@@ -27,8 +27,14 @@ class Resolver {
   void prefetch_address(const std::string& address);
   /// Returns the addresses of the latest lookup of `address` that succeeded, or none.
   std::vector<SocketAddress> find_last_result(const std::string& address);
+  std::optional<Duration> find_last_result_age(const std::string& address) const;
 
  private:
+  struct LastResult {
+    std::vector<SocketAddress> addresses;
+    Instant time;
+  };
+
   void start_lookup(const std::string& address);
   void start_prefetches();
   void rotate_addresses(const std::string& name, std::vector<SocketAddress>& addresses);
@@ -36,7 +42,7 @@ class Resolver {
 
   std::shared_ptr<TaskQueue> tasks_;
   std::map<std::string, std::vector<std::pair<LifetimeToken, Handler>>> handlers_by_address_;
-  std::map<std::string, std::vector<SocketAddress>> last_results_;
+  std::map<std::string, LastResult> last_results_;
   std::set<std::string> queued_prefetches_;
   /// Only for names with several addresses.
   std::map<std::string, size_t> next_start_indexes_;

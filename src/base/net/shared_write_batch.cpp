@@ -1,6 +1,6 @@
 #include "base/net/shared_write_batch.h"
 
-#include "base/net/tls.h"
+#include "base/net/accepted_socket.h"
 
 namespace tracksplit {
 namespace {
@@ -27,7 +27,7 @@ void SharedWriteBatch::perform_writes(ForkJoinPool& threads) {
     Write& write = writes_[index];
     if (write.connection == nullptr) return;
     Run& run = runs_[write.run_index];
-    if (write.tls != nullptr) return send_encrypted_run(senders_[thread_index], run, write);
+    if (write.tls != nullptr) return send_encrypted_run(run, write);
     write.sent_size = send_run(senders_[thread_index], run, write.socket);
     write.is_complete = write.sent_size == run.frames->size;
   });
@@ -37,7 +37,7 @@ void SharedWriteBatch::clear() {
   if (runs_.empty()) return;
   runs_.clear();
   writes_.clear();
-  for (Sender& sender : senders_) sender.run = sender.joined_run = nullptr;
+  for (Sender& sender : senders_) sender.run = nullptr;
 }
 
 size_t SharedWriteBatch::send_run(Sender& sender, Run& run, int socket) {
@@ -49,19 +49,14 @@ size_t SharedWriteBatch::send_run(Sender& sender, Run& run, int socket) {
   return std::max<ssize_t>(sendmsg(socket, &message, MSG_NOSIGNAL), 0);
 }
 
-void SharedWriteBatch::send_encrypted_run(Sender& sender, const Run& run, Write& write) {
-  if (std::exchange(sender.joined_run, &run) != &run) {
-    sender.joined_frames.clear();
-    for (const Bytes& slice : run.frames->slices)
-      sender.joined_frames.insert(sender.joined_frames.end(), slice.begin(), slice.end());
-  }
-  std::string& ciphertext = sender.ciphertext;
-  if (!write.tls->encrypt_directly(sender.joined_frames, ciphertext)) return;
-  write.sent_size = run.frames->size;
-  const size_t size =
-      std::max<ssize_t>(send(write.socket, ciphertext.data(), ciphertext.size(), MSG_NOSIGNAL), 0);
-  write.is_complete = size == ciphertext.size();
-  if (!write.is_complete) write.tls->get_output().append(&ciphertext[size], ciphertext.size() - size);
+void SharedWriteBatch::send_encrypted_run(const Run& run, Write& write) {
+  TlsSession& tls = *write.tls;
+  if (!tls.get_output().empty()) return;
+  TlsSession::CiphertextBuffer ciphertext;
+  write.sent_size = std::min(run.frames->size, TlsSession::max_batch_size);
+  send_ciphertext(write.socket, tls,
+                  std::span(ciphertext).first(tls.encrypt(run.vectors, write.sent_size, ciphertext)));
+  write.is_complete = write.sent_size == run.frames->size && tls.get_output().empty();
 }
 
 }  // namespace tracksplit

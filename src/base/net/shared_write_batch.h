@@ -50,14 +50,10 @@ class SharedWriteBatch {
     /// The run that `splicer` last tried to load, and whether it did.
     const Run* run = nullptr;
     bool is_loaded = false;
-    /// These two buffers stay in the processor's cache, which a buffer per connection would not.
-    const Run* joined_run = nullptr;
-    std::vector<uint8_t> joined_frames;
-    std::string ciphertext;
   };
 
   static size_t send_run(Sender& sender, Run& run, int socket);
-  static void send_encrypted_run(Sender& sender, const Run& run, Write& write);
+  static void send_encrypted_run(const Run& run, Write& write);
 
   std::vector<Run> runs_;
   std::vector<Write> writes_;

@@ -5,6 +5,7 @@
 
 #include <system_error>
 
+#include "base/core/timing.h"
 #include "base/net/tcp_delivery.h"
 
 namespace tracksplit {
@@ -13,12 +14,21 @@ namespace {
 constexpr size_t read_block_size = 256 * 1024;
 /// A block with less free space is abandoned, which bounds the waste at an eighth.
 constexpr size_t min_read_size = 32 * 1024;
-/// Bounds the ciphertext in flight, so that a backlog stays in output_, where get_queued_size counts it.
-constexpr size_t max_ciphertext_size = 128 * 1024;
-/// After this time, a connection uses the addresses of an earlier lookup, if there was one.
+/// A connection uses the addresses of an earlier lookup once its own has taken this long. Old addresses may
+/// have a new owner, so they are only for a name server that has failed, and not for a slow one.
 constexpr Duration max_lookup_time = 50ms;
+constexpr Duration max_lookup_time_for_old_result = default_timing.get_reply_timeout() / 2;
+constexpr Duration old_result_age = 30s;
 
 }  // namespace
+
+void TcpContext::prepare_read_block(size_t min_free_size) {
+  // Reusing a block that no frame refers to keeps it in the cache.
+  if (read_block.is_unique()) read_block_used_size = 0;
+  if (read_block.size() - read_block_used_size >= min_free_size) return;
+  read_block = Bytes::allocate(read_block_size);
+  read_block_used_size = 0;
+}
 
 void TcpContext::flush_connections() {
   shared_writes.perform_writes(write_threads);
@@ -57,33 +67,45 @@ TcpConnection::TcpConnection(TcpContext& context, const std::string& address, co
       attach_socket(start_connect(*numeric_address));
       return;
     }
-    start_lookup(address);
+    start_lookup();
   } catch (const std::system_error& error) {
     defer_task([this, reason = std::string(error.what())] { close_and_notify(reason); });
   }
 }
 
-void TcpConnection::start_lookup(const std::string& address) {
-  const auto try_connect = [this](std::vector<SocketAddress> addresses) {
-    if (addresses.empty()) return false;
-    attempt_->lookup_lifetime.reset();
-    attempt_->untried_addresses = std::move(addresses);
-    connect_to_next_address();
-    return true;
-  };
-  context_.resolver.resolve_address(address, attempt_->lookup_lifetime.emplace().get_token(),
-                                    [this, address, try_connect](const Resolver::Result& result) {
-                                      deferred_task_.reset();
-                                      const auto* reason = std::get_if<std::string>(&result);
-                                      if (reason == nullptr) {
-                                        try_connect(std::get<std::vector<SocketAddress>>(result));
-                                      } else if (!try_connect(context_.resolver.find_last_result(address))) {
-                                        close_and_notify(*reason);
-                                      }
-                                    });
+void TcpConnection::start_lookup() {
+  const std::string& address = attempt_->address;
+  context_.resolver.resolve_address(address, attempt_->lifetime.get_token(),
+                                    std::bind_front(&TcpConnection::finish_lookup, this));
+  const std::optional<Duration> age = context_.resolver.find_last_result_age(address);
+  if (!age) return;
   deferred_task_ = context_.runtime.create_timer(
-      [this, address, try_connect] { try_connect(context_.resolver.find_last_result(address)); });
-  deferred_task_->start_at(context_.runtime.now() + max_lookup_time);
+      [this] { finish_lookup(std::string("the name server does not answer")); });
+  deferred_task_->start_at(context_.runtime.now() +
+                           (*age < old_result_age ? max_lookup_time : max_lookup_time_for_old_result));
+}
+
+void TcpConnection::finish_lookup(const Resolver::Result& result) {
+  if (state_ != State::connecting) return;
+  deferred_task_.reset();
+  const auto* failure_reason = std::get_if<std::string>(&result);
+  if (failure_reason != nullptr && socket_.is_open()) return;
+  std::vector<SocketAddress> addresses = failure_reason != nullptr
+                                             ? context_.resolver.find_last_result(attempt_->address)
+                                             : std::get<std::vector<SocketAddress>>(result);
+  if (addresses.empty()) return close_and_notify(*failure_reason);
+  if (socket_.is_open()) {
+    // An address of the earlier lookup has not accepted yet.
+    if (std::ranges::count(addresses, attempt_->current_address, format_address) != 0) return;
+    close_connecting_socket();
+  }
+  attempt_->untried_addresses = std::move(addresses);
+  connect_to_next_address();
+}
+
+void TcpConnection::close_connecting_socket() {
+  context_.poller.remove(socket_.get());
+  socket_ = {};
 }
 
 void TcpConnection::start_handshake() {
@@ -197,6 +219,7 @@ void TcpConnection::connect_to_next_address() {
   for (;;) {
     const SocketAddress address = attempt_->untried_addresses.front();
     attempt_->untried_addresses.erase(attempt_->untried_addresses.begin());
+    attempt_->current_address = format_address(address);
     try {
       return attach_socket(start_connect(address));
     } catch (const std::system_error& error) {
@@ -230,8 +253,7 @@ void TcpConnection::defer_task(std::function<void()> task) {
 void TcpConnection::handle_events(uint32_t events) {
   const bool has_failed = (events & (EPOLLERR | EPOLLHUP)) != 0;
   if (has_failed && state_ == State::connecting && !attempt_->untried_addresses.empty()) {
-    context_.poller.remove(socket_.get());
-    socket_ = {};
+    close_connecting_socket();
     return connect_to_next_address();
   }
   // A failure cannot be masked in epoll, so it also ends a paused connection.
@@ -292,22 +314,10 @@ void TcpConnection::read_input() {
 }
 
 ssize_t TcpConnection::receive_into_splitter(bool& is_full) {
+  if (tls_ != nullptr) return receive_encrypted(is_full);
+  context_.prepare_read_block(min_read_size);
   Bytes& block = context_.read_block;
   size_t& used_size = context_.read_block_used_size;
-  // Reusing a block that no frame refers to keeps it in the cache.
-  if (block.is_unique()) used_size = 0;
-  if (block.size() - used_size < min_read_size) {
-    block = Bytes::allocate(read_block_size);
-    used_size = 0;
-  }
-  if (tls_ != nullptr) {
-    size_t size = 0;
-    const ssize_t result =
-        receive_encrypted({block.get_writable_data() + used_size, block.size() - used_size}, size, is_full);
-    splitter_.add_input(block.slice(used_size, size));
-    used_size += size;
-    return result;
-  }
   const std::span<uint8_t> body = splitter_.get_missing_body();
   std::array<iovec, 2> vectors{
       {{body.data(), body.size()},
@@ -326,34 +336,35 @@ ssize_t TcpConnection::receive_into_splitter(bool& is_full) {
   return result;
 }
 
-ssize_t TcpConnection::receive_encrypted(std::span<uint8_t> free_space, size_t& plaintext_size,
-                                         bool& is_full) {
+ssize_t TcpConnection::receive_encrypted(bool& is_full) {
   // All input is decrypted at once, because epoll would not report input that is buffered in the session.
-  std::array<uint8_t, max_ciphertext_size> ciphertext;
-  const size_t max_size =
-      std::min({ciphertext.size(), free_space.size() - TlsSession::max_record_size, context_.read_limit});
-  const ssize_t result = recv(socket_.get(), ciphertext.data(), max_size, 0);
+  TlsSession::CiphertextBuffer ciphertext;
+  const ssize_t result = recv(socket_.get(), ciphertext.data(), ciphertext.size(), 0);
   if (result <= 0) return result;
-  is_full = static_cast<size_t>(result) == max_size;
-  plaintext_size =
-      decrypt_socket_input(socket_.get(), *tls_, std::span(ciphertext).first(result), free_space);
-  if (!tls_->get_output().empty() || !output_.empty()) schedule_flush();
+  is_full = static_cast<size_t>(result) == ciphertext.size();
+
+  const std::span<uint8_t> body = splitter_.get_missing_body();
+  const size_t max_size = result + tls_->get_buffered_size();
+  const size_t overflow_size = max_size - std::min(max_size, body.size());
+  context_.prepare_read_block(std::min(overflow_size, min_read_size));
+  size_t& used_size = context_.read_block_used_size;
+  // A large input that does not fit gets a buffer of its own, and leaves the rest of the block to later ones.
+  const bool uses_block = overflow_size <= context_.read_block.size() - used_size;
+  Bytes overflow =
+      uses_block ? context_.read_block.slice(used_size, overflow_size) : Bytes::allocate(overflow_size);
+  const size_t size =
+      tls_->decrypt(std::span(ciphertext).first(result), body, {overflow.get_writable_data(), overflow_size});
+  apply_close_notify(socket_.get(), *tls_);
+
+  const size_t body_size = std::min(size, body.size());
+  splitter_.commit_body_bytes(body_size);
+  splitter_.add_input(overflow.slice(0, size - body_size));
+  if (uses_block) used_size += size - body_size;
   return result;
 }
 
-int TcpConnection::send_encrypted() {
-  ByteQueue& ciphertext = tls_->get_output();
-  for (;;) {
-    tls_->encrypt(output_, max_ciphertext_size);
-    if (ciphertext.empty()) return 0;
-    const int error = send_queue(socket_.get(), ciphertext);
-    if (error != 0) ciphertext.consume(ciphertext.size());
-    if (error != 0 || !ciphertext.empty()) return error;
-  }
-}
-
 void TcpConnection::flush() {
-  if ((tls_ == nullptr ? send_queue(socket_.get(), output_) : send_encrypted()) != 0) {
+  if (send_plaintext(socket_.get(), tls_.get(), output_) != 0) {
     // The read path reports the failure, after any input that explains it.
     output_.consume(output_.size());
     shutdown(socket_.get(), SHUT_RDWR);

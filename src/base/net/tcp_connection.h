@@ -36,6 +36,7 @@ struct TcpContext {
   /// Runs between a read and the delivery of its frames.
   std::function<void()> on_read;
 
+  void prepare_read_block(size_t min_free_size);
   void flush_connections();
 };
 
@@ -74,7 +75,10 @@ class TcpConnection final : public FramedConnection {
   SharedWriteBatch::Write* find_shared_write();
   /// Puts the unsent part of `write` before the queued output, and cancels the write.
   void requeue_shared_write(SharedWriteBatch::Write& write);
-  void start_lookup(const std::string& address);
+  void start_lookup();
+  /// Runs again if the lookup ends after its timeout.
+  void finish_lookup(const Resolver::Result& result);
+  void close_connecting_socket();
   void connect_to_next_address();
   void start_handshake();
   void finish_handshake();
@@ -88,11 +92,9 @@ class TcpConnection final : public FramedConnection {
   void read_input();
   /// Returns like recv, and sets `is_full` if the socket may hold more.
   ssize_t receive_into_splitter(bool& is_full);
-  /// Returns like recv, for ciphertext. Throws TlsError.
-  ssize_t receive_encrypted(std::span<uint8_t> free_space, size_t& plaintext_size, bool& is_full);
+  /// The same with TLS. Throws TlsError.
+  ssize_t receive_encrypted(bool& is_full);
   void flush();
-  /// Returns like send_queue.
-  int send_encrypted();
   void update_events();
   void fail_operation(const char* operation, int error);
 
@@ -112,9 +114,9 @@ class TcpConnection final : public FramedConnection {
     std::string address;
     const TlsContext* tls;
     std::vector<SocketAddress> untried_addresses;
+    std::string current_address;
     /// Owns the socket in the phase `handshaking`.
     std::shared_ptr<Handshake> handshake;
-    std::optional<Lifetime> lookup_lifetime;
     Lifetime lifetime;
   };
   std::unique_ptr<Attempt> attempt_;

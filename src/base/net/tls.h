@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <span>
 #include <stdexcept>
 #include <vector>
@@ -9,18 +11,22 @@
 #include "base/core/byte_queue.h"
 #include "base/net/certificate_names.h"
 
+struct iovec;
+struct ossl_lib_ctx_st;
 struct ssl_ctx_st;
-struct ssl_st;
 
 namespace tracksplit {
 
 class HandshakePool;
+class OpenSslConnection;
+class TlsRecordLayer;
 class TlsSessionCache;
 
 class TlsError : public std::runtime_error {
  public:
   /// Appends the reason from this thread's OpenSSL error queue, and clears the queue.
   explicit TlsError(const std::string& operation);
+  TlsError(const std::string& operation, const std::string& reason);
 };
 
 /// PEM files.
@@ -60,11 +66,14 @@ class TlsContext {
   TlsUsage get_usage() const { return usage_; }
 
  private:
-  friend class TlsSession;
+  friend OpenSslConnection;
 
+  ossl_lib_ctx_st* get_library(size_t thread_index) const;
   void configure_handle(ssl_ctx_st* handle, const TlsFiles& files) const;
 
   TlsUsage usage_;
+  /// Null without a cipher module.
+  ossl_lib_ctx_st* cipher_library_;
   std::vector<std::shared_ptr<ssl_ctx_st>> handles_;
   std::shared_ptr<TlsSessionCache> session_cache_;
   std::unique_ptr<HandshakePool> handshake_pool_;
@@ -76,6 +85,9 @@ class TlsSession {
  public:
   /// The most plaintext that one call to decrypt can produce beyond the size of its input.
   static constexpr size_t max_record_size = 16 * 1024;
+  /// What is encrypted for one write. Any backlog thus stays plaintext, where the roles' limits measure it.
+  static constexpr size_t max_batch_size = 128 * 1024;
+  using CiphertextBuffer = std::array<uint8_t, max_batch_size + 256>;
 
   /// `dialed_address` is the server's "host:port", or empty on the accepting side.
   TlsSession(const TlsContext& context, const std::string& dialed_address, size_t thread_index = 0);
@@ -83,40 +95,45 @@ class TlsSession {
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession();
 
-  bool is_established() const;
-  bool is_resumed() const;
+  bool is_established() const { return peer_.has_value(); }
+  bool is_resumed() const { return peer_ && peer_->is_resumed; }
   bool has_received_close_notify() const;
   /// Appends a close_notify to get_output() if the peer has sent one. Nothing can be encrypted after that.
   void answer_close_notify();
-  CertificateNames get_certificate_names() const;
-  /// Consumes all of `ciphertext` and returns the size written to `plaintext`, which must be larger by
-  /// max_record_size. Throws TlsError, after which get_output() may hold an alert for the peer.
-  size_t decrypt(std::span<const uint8_t> ciphertext, std::span<uint8_t> plaintext);
-  /// Moves about `max_size` bytes at most from `plaintext` to get_output(); none before the handshake ends.
+  /// Empty until the session is established.
+  CertificateNames get_certificate_names() const { return peer_ ? peer_->names : CertificateNames{}; }
+
+  /// Consumes all of `ciphertext` and returns the size written to `plaintext` and then to `overflow`.
+  /// Together they must be larger than `ciphertext` by get_buffered_size() or max_record_size. Throws
+  /// TlsError, after which get_output() may hold an alert for the peer.
+  size_t decrypt(std::span<const uint8_t> ciphertext, std::span<uint8_t> plaintext,
+                 std::span<uint8_t> overflow = {});
+  size_t get_buffered_size() const;
+
+  /// Moves `plaintext` to get_output() until that has `max_size` bytes; nothing before the handshake ends.
   void encrypt(ByteQueue& plaintext, size_t max_size);
-  /// Replaces the content of `ciphertext`, which bypasses get_output(). Returns false, and encrypts nothing,
-  /// before the handshake ends or while get_output() is not empty.
-  bool encrypt_directly(std::span<const uint8_t> plaintext, std::string& ciphertext);
+  /// For an established session. Encrypts the first `size` bytes of `plaintext`, at most max_batch_size.
+  /// Returns the size written to `ciphertext`, which follows get_output(), or zero if it went there.
+  size_t encrypt(std::span<const iovec> plaintext, size_t size, CiphertextBuffer& ciphertext);
+  /// The same for the start of `plaintext`, which it consumes.
+  size_t encrypt_batch(ByteQueue& plaintext, CiphertextBuffer& ciphertext);
   ByteQueue& get_output() { return output_; }
 
  private:
-  friend struct TlsTransport;
-
-  /// Stores this session in the cache once its ticket has arrived.
-  void store_session();
-
-  ssl_st* handle_;
-  /// Set on the dialing side, from a full handshake until its session has been stored or found unsuitable.
-  struct PendingTicket {
-    std::shared_ptr<TlsSessionCache> cache;
-    std::string address;
-    std::time_t start_time;
+  struct Peer {
+    CertificateNames names;
+    bool is_resumed;
   };
-  std::unique_ptr<PendingTicket> pending_ticket_;
-  std::span<const uint8_t> input_;
+
+  void send_alert(uint8_t description);
+  /// Frees library_connection_ unless it still expects a ticket.
+  void release_library_connection();
+
   ByteQueue output_;
-  /// Set during encrypt_directly.
-  std::string* direct_output_ = nullptr;
+  /// At least one of these two is set, and records_ takes precedence.
+  std::unique_ptr<OpenSslConnection> library_connection_;
+  std::unique_ptr<TlsRecordLayer> records_;
+  std::optional<Peer> peer_;
 };
 
 }  // namespace tracksplit

@@ -46,8 +46,10 @@ class HttpServerTest : public testing::Test {
   }
 
   EventLoop loop_;
-  HttpServer server_{
-      loop_, "127.0.0.1:0", std::bind_front(&HttpServerTest::handle_request, this), {.timeout = 3s}};
+  HttpServer server_{loop_,
+                     "127.0.0.1:0",
+                     std::bind_front(&HttpServerTest::handle_request, this),
+                     {.timeout = 3s, .error_headers = {{"X-Error", "yes"}}}};
   std::string address_ = server_.get_address();
   std::jthread thread_{[this] { loop_.run(); }};
 };
@@ -78,9 +80,16 @@ TEST_F(HttpServerTest, SendsALargeBodyExceptForHead) {
 
 TEST_F(HttpServerTest, RefusesMalformedAndOversizedRequests) {
   EXPECT_THAT(exchange_text("not http\r\n\r\n"), StartsWith("HTTP/1.1 400 "));
-  EXPECT_THAT(exchange_text("GET /" + std::string(20'000, 'x')), StartsWith("HTTP/1.1 431 "));
+  EXPECT_THAT(exchange_text("GET /" + std::string(40'000, 'x')),
+              testing::AllOf(StartsWith("HTTP/1.1 431 "), testing::HasSubstr("\r\nX-Error: yes\r\n")));
   EXPECT_THAT(exchange_text("POST / HTTP/1.1\r\nContent-Length: 9999999\r\n\r\n"),
               StartsWith("HTTP/1.1 413 "));
+}
+
+TEST_F(HttpServerTest, AcceptsLargeCookies) {
+  EXPECT_THAT(exchange_text("GET / HTTP/1.1\r\nConnection: close\r\nCookie: " + std::string(30'000, 'x') +
+                            "\r\n\r\n"),
+              StartsWith("HTTP/1.1 200 "));
 }
 
 TEST(RequestParser, LimitsTheSumOfFieldsThatArriveSeparately) {

@@ -5,10 +5,11 @@
 #include <atomic>
 
 #include "base/net/event_loop.h"
+#include "base/net/socket.h"
 
 namespace {
 
-enum class NameServerState : uint8_t { working, failing, silent };
+enum class NameServerState : uint8_t { working, failing, silent, moved };
 std::atomic<NameServerState> name_server_state = NameServerState::working;
 
 }  // namespace
@@ -20,6 +21,7 @@ extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo
     return look_up(name, service, hints, result);
   name_server_state.wait(NameServerState::silent);
   if (name_server_state == NameServerState::failing) return EAI_AGAIN;
+  if (name_server_state == NameServerState::moved) return look_up("127.0.0.14", service, hints, result);
   for (const char* host : {"127.0.0.11", "127.0.0.12", "127.0.0.13"}) {
     if (const int error = look_up(host, service, hints, result)) return error;
     result = &(*result)->ai_next;
@@ -50,6 +52,38 @@ TEST(Resolver, ConnectionsSkipADeadAddressAndSpreadOverTheOthers) {
     loop.run();
   }
   EXPECT_THAT(accepted_counts, testing::ElementsAre(4, 2));
+}
+
+TEST(Resolver, ALateResultReplacesAnOldAddressThatDoesNotAnswer) {
+  EventLoop loop;
+  bool is_accepted = false;
+  const auto listener = loop.listen("127.0.0.14:0", [&](std::unique_ptr<Connection>) {
+    is_accepted = true;
+    loop.stop();
+  });
+  const std::string port = listener->get_address().substr(listener->get_address().find(':'));
+  name_server_state = NameServerState::working;
+  const auto refused = loop.connect("edges.test" + port);
+  refused->set_handlers({.on_close = [&](const std::string&) { loop.stop(); }});
+  loop.run();
+  // A listener with a full backlog ignores further connections.
+  std::vector<UniqueDescriptor> sockets;
+  for (const std::string host : {"127.0.0.11", "127.0.0.12", "127.0.0.13"}) {
+    ASSERT_EQ(::listen(sockets.emplace_back(create_listening_socket(host + port)).get(), 0), 0);
+    sockets.push_back(start_connect(resolve_address(host + port)));
+  }
+  name_server_state = NameServerState::silent;
+  const auto connection = loop.connect("edges.test" + port);
+  const auto answer_timer = loop.create_timer([] {
+    name_server_state = NameServerState::moved;
+    name_server_state.notify_all();
+  });
+  answer_timer->start_at(loop.now() + 300ms);
+  const auto timeout = loop.create_timer([&] { loop.stop(); });
+  timeout->start_at(loop.now() + 20s);
+  loop.run();
+  EXPECT_TRUE(is_accepted);
+  name_server_state = NameServerState::working;
 }
 
 TEST(Resolver, ConnectionsUseTheLastResultWhileTheNameServerFailsOrIsSilent) {

@@ -49,10 +49,10 @@ class AesGcmProviderTest : public testing::Test {
     create_credentials({root / "authority", root / "keys"});
     return Credentials(root / "keys").get_tls_files();
   }
-  static CipherContext create_cipher(const char* properties, const Buffer& key, int is_encrypting) {
+  CipherContext create_cipher(const char* properties, const Buffer& key, int is_encrypting) {
     CipherContext context(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
     EVP_CIPHER* cipher =
-        EVP_CIPHER_fetch(nullptr, key.size() == 16 ? SN_aes_128_gcm : SN_aes_256_gcm, properties);
+        EVP_CIPHER_fetch(library_.get(), key.size() == 16 ? SN_aes_128_gcm : SN_aes_256_gcm, properties);
     EXPECT_EQ(EVP_CipherInit_ex(context.get(), cipher, nullptr, key.data(), nullptr, is_encrypting), 1);
     EVP_CIPHER_free(cipher);
     return context;
@@ -66,6 +66,9 @@ class AesGcmProviderTest : public testing::Test {
     return {generate_bytes(12), generate_bytes(5), generate_bytes(size), Buffer(16)};
   }
 
+  std::shared_ptr<OSSL_LIB_CTX> library_{OSSL_LIB_CTX_new(), OSSL_LIB_CTX_free};
+  std::shared_ptr<OSSL_PROVIDER> provider_{OSSL_PROVIDER_try_load(library_.get(), AES_GCM_PROVIDER_PATH, 1),
+                                           OSSL_PROVIDER_unload};
   std::minstd_rand random_{1};
   TemporaryDirectory directory_;
   TlsFiles files_ = create_files(directory_.get_path());

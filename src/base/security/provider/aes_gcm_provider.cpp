@@ -1,6 +1,6 @@
 // An OpenSSL provider that passes AES-GCM to Intel's Multi-Buffer Crypto library, which uses the vector AES
-// instructions that OpenSSL 3.0 does not (journal/encrypted-fanout.md). OpenSSL keeps all of TLS. The
-// provider supports only what a TLS 1.3 record needs: a nonce of 12 bytes, one piece of associated data and a
+// instructions that OpenSSL 3.0 does not (journal/encrypted-fanout.md). The provider
+// supports only what a TLS 1.3 record needs: a nonce of 12 bytes, one piece of associated data and a
 // full tag.
 
 #include <intel-ipsec-mb.h>
