@@ -27,7 +27,7 @@ bool CacheUpdater::has_diverged(const DirectoryUpdate& snapshot) const {
   if (history.has_diverged_from(ViewHistory(loaded_view_)) ||
       (!cache_.stored_view.empty() && history.has_diverged_from(ViewHistory(view_))))
     return true;
-  // Earlier releases start no branches.
+  // A view that was stored in format 3 or earlier has no branches.
   if (snapshot.version.number >= loaded_view_.version.number) return false;
   if (snapshot.next_channel_id > loaded_view_.next_channel_id) return true;
   std::map<ChannelId, std::string_view> names;

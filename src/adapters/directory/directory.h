@@ -64,6 +64,8 @@ class Directory {
   }
   /// Zero until the view is known.
   virtual uint64_t get_cluster_id() const { return 0; }
+  /// Every node speaks at least this peer protocol version, and always will. See docs/internals/formats.md.
+  virtual uint16_t get_cluster_version() const { return min_peer_protocol_version; }
 
   /// The link to the active coordinator is up.
   virtual bool is_coordinator_reachable() const { return true; }

@@ -21,9 +21,9 @@ constexpr Duration first_fetch_interval = retry_delay;
 constexpr Duration refresh_interval = 10 * first_fetch_interval;
 
 template <class Sender>
-void send_snapshot(Sender& link, DirectoryUpdate snapshot, const FetchView& request) {
+void send_snapshot(Sender& link, DirectoryUpdate snapshot) {
   for (ChannelEntry& channel : snapshot.channels) {
-    if (request.accepts_config_notices && channel.config)
+    if (channel.config)
       link.send(ChannelConfigNotice{channel.id, *std::exchange(channel.config, std::nullopt)});
   }
   link.send(snapshot);
@@ -127,7 +127,7 @@ class DirectoryClient::Impl {
     const ViewVersion version = view_.get_version();
     if (version.cluster_id == request.min_version.cluster_id &&
         version.number >= request.min_version.number && view_.is_initialized()) {
-      send_snapshot(link, view_.make_snapshot(), request);
+      send_snapshot(link, view_.make_snapshot());
     }
   }
 
@@ -226,7 +226,7 @@ class DirectoryClient::Impl {
     if (view_.is_initialized())
       min_version.number = config_sources_.is_needed(link.get_peer()) ? 0 : min_version.number + 1;
     fetches_.at(link.get_peer()).deadline = fetch_policy_.get_attempt_deadline(runtime_.now());
-    link.send(FetchView{.min_version = min_version, .accepts_config_notices = true});
+    link.send(FetchView{min_version});
   }
 
   void handle_frame(const Frame& frame) {
@@ -319,7 +319,7 @@ class DirectoryClient::Impl {
   }
 
   void handle_message(const FetchView& request) {
-    is_loaded_view_newer() ? send_snapshot(*session_, cache_.get_loaded_view(), request)
+    is_loaded_view_newer() ? send_snapshot(*session_, cache_.get_loaded_view())
                            : send_view(*session_, request);
   }
 
@@ -467,6 +467,8 @@ bool DirectoryClient::is_channel_removed(ChannelId channel) const {
 const std::set<AccessBlock>& DirectoryClient::get_blocks() const { return impl_->get_view().get_blocks(); }
 
 uint64_t DirectoryClient::get_cluster_id() const { return impl_->get_view().get_version().cluster_id; }
+
+uint16_t DirectoryClient::get_cluster_version() const { return impl_->get_view().get_cluster_version(); }
 
 bool DirectoryClient::is_coordinator_reachable() const { return impl_->is_registered(); }
 

@@ -43,6 +43,7 @@ class DirectoryClient final : public Directory {
   bool is_channel_removed(ChannelId channel) const override;
   const std::set<AccessBlock>& get_blocks() const override;
   uint64_t get_cluster_id() const override;
+  uint16_t get_cluster_version() const override;
   bool is_coordinator_reachable() const override;
   bool is_coordinator_responsive() const override;
   bool probe_coordinator() const override;

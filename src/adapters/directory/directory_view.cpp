@@ -21,6 +21,7 @@ ViewChanges DirectoryView::apply_update(DirectoryUpdate update) {
   version_ = update.version;
   signature_ = std::move(update.signature);
   next_channel_id_ = update.next_channel_id;
+  cluster_version_ = std::max(cluster_version_, update.cluster_version);
   if (update.is_snapshot) {
     update.removed_nodes = list_absent_ids(nodes_, update.nodes);
     update.removed_channels = list_absent_ids(channels_, update.channels);
@@ -55,8 +56,11 @@ ViewChanges DirectoryView::apply_update(DirectoryUpdate update) {
 }
 
 DirectoryUpdate DirectoryView::make_snapshot() const {
-  DirectoryUpdate snapshot{
-      .version = version_, .next_channel_id = next_channel_id_, .is_snapshot = true, .signature = signature_};
+  DirectoryUpdate snapshot{.version = version_,
+                           .next_channel_id = next_channel_id_,
+                           .is_snapshot = true,
+                           .signature = signature_,
+                           .cluster_version = cluster_version_};
   for (const auto& [id, node] : nodes_) snapshot.nodes.push_back(node);
   for (const auto& [id, channel] : channels_) snapshot.channels.push_back(channel);
   for (const auto& [id, channel] : hidden_channels_) snapshot.channels.push_back(channel);

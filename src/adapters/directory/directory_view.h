@@ -26,6 +26,7 @@ class DirectoryView {
 
   ViewVersion get_version() const { return version_; }
   ChannelId get_next_channel_id() const { return next_channel_id_; }
+  uint16_t get_cluster_version() const { return cluster_version_; }
   bool is_initialized() const { return version_.cluster_id != 0; }
   const std::map<NodeId, NodeEntry>& get_nodes() const { return nodes_; }
   const std::map<ChannelId, ChannelEntry>& get_channels() const { return channels_; }
@@ -51,6 +52,7 @@ class DirectoryView {
   ViewVersion version_;
   std::string signature_;
   ChannelId next_channel_id_{1};
+  uint16_t cluster_version_ = min_peer_protocol_version;
   std::map<NodeId, NodeEntry> nodes_;
   std::map<ChannelId, ChannelEntry> channels_;
   std::map<std::string, std::set<ChannelId>> incarnations_;

@@ -29,7 +29,8 @@ inline OperatorSettings get_operator_settings(const ChannelEntry* latest, MediaF
   const ChannelConfig& config = *latest->config;
   OperatorSettings result = get_operator_settings(config);
   if (latest->is_broadcast_running()) return result;
-  // Earlier releases stored no operator_settings, and did not mark `channel end`, so only their delay stays.
+  // Entries of earlier formats have no operator_settings, and no mark of `channel end`, so only their delay
+  // stays.
   result.settings =
       apply_defaults(config.operator_settings, {.playout_delay = result.settings.playout_delay});
   // Video without a private stage is an exemption for one broadcast, which a publisher must not prolong.

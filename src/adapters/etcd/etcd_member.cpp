@@ -11,6 +11,7 @@
 #include "adapters/etcd/member_disk.h"
 #include "adapters/etcd/start_rule.h"
 #include "adapters/links/status_query.h"
+#include "base/core/retry_policy.h"
 #include "base/net/event_loop.h"
 
 namespace tracksplit {
@@ -158,18 +159,26 @@ class EtcdMember::Supervisor {
     std::vector<std::unique_ptr<StatusQuery>> queries;
     size_t pending_count = options_.coordinator_addresses.size();
     queries.reserve(pending_count);
+    const Instant deadline = survey_policy_.get_attempt_deadline(loop_.now());
     for (const std::string& address : options_.coordinator_addresses) {
-      queries.push_back(query_status(loop_, address, {}, query_timeout, [&](const StatusResult& result) {
-        try {
-          const auto member = json::parse(result.json.value()).at("store").get<MemberStatus>();
-          if (member.name != options_.node.name) survey.peers.push_back(member);
-        } catch (const std::exception&) {
-          survey.unreachable_addresses.push_back(address);
-        }
-        if (--pending_count == 0) loop_.stop();
-      }));
+      queries.push_back(
+          query_status(loop_, address, {}, deadline - loop_.now(), [&](const StatusResult& result) {
+            try {
+              const auto member = json::parse(result.json.value()).at("store").get<MemberStatus>();
+              if (member.name != options_.node.name) survey.peers.push_back(member);
+            } catch (const std::exception&) {
+              survey.unreachable_addresses.push_back(address);
+            }
+            if (--pending_count == 0) loop_.stop();
+          }));
     }
     if (pending_count != 0) loop_.run();
+    // Without a voter, nothing proceeds until all answer, and a peer may be busy with the nodes' handshakes.
+    if (std::ranges::count(survey.peers, MemberPhase::voting, &MemberStatus::phase) != 0) {
+      survey_policy_.record_success();
+    } else if (loop_.now() >= deadline) {
+      survey_policy_.record_timeout();
+    }
     return survey;
   }
 
@@ -417,6 +426,7 @@ class EtcdMember::Supervisor {
   DiskContents disk_contents_;
   /// Since when the others have had a quorum, with no member seen joining.
   std::optional<Clock::time_point> join_start_time_;
+  RetryPolicy survey_policy_{{.min_attempt_timeout = query_timeout, .max_attempt_timeout = stall_timeout}};
   std::jthread thread_;
 };
 

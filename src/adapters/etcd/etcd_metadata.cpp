@@ -220,21 +220,34 @@ void EtcdMetadata::sync_commit_index(Duration timeout) {
 
 bool EtcdMetadata::clear_space_alarm(Duration timeout) {
   const json status = client_.send_request("/v3/maintenance/status", json::object(), timeout);
-  if (status.value("errors", json()).dump().find("NOSPACE") == std::string::npos) return false;
-  try {
-    client_.send_request("/v3/kv/compaction",
-                         {{"revision", status.at("header").at("revision")}, {"physical", true}},
-                         page_timeout);
-  } catch (const EtcdError&) {
-    // Another member has compacted to this revision. After any other failure, the alarm returns.
+  if (status.value("errors", json()).dump().find("NOSPACE") == std::string::npos) {
+    defragmentation_time_.reset();
+    return false;
   }
-  client_.send_request("/v3/maintenance/defragment", json::object(), page_timeout);
-  const json response = client_.send_request("/v3/maintenance/alarm", {{"action", "GET"}}, timeout);
-  for (json alarm : response.value("alarms", json::array())) {
+  json alarms = client_.send_request("/v3/maintenance/alarm", {{"action", "GET"}}, timeout)
+                    .value("alarms", json::array());
+  const auto is_own_alarm = [&](const json& alarm) {
+    return alarm.value("memberID", "") == status.at("header").at("member_id");
+  };
+  const bool must_shrink = !defragmentation_time_ || std::any_of(alarms.begin(), alarms.end(), is_own_alarm);
+  if (must_shrink) {
+    try {
+      client_.send_request("/v3/kv/compaction",
+                           {{"revision", status.at("header").at("revision")}, {"physical", true}},
+                           page_timeout);
+    } catch (const EtcdError&) {
+      // Another member has compacted to this revision. After any other failure, the alarm returns.
+    }
+    client_.send_request("/v3/maintenance/defragment", json::object(), page_timeout);
+    defragmentation_time_ = std::chrono::steady_clock::now();
+  }
+  const bool is_overdue = std::chrono::steady_clock::now() - *defragmentation_time_ >= 2 * page_timeout;
+  for (json& alarm : alarms) {
     alarm["action"] = "DEACTIVATE";
-    if (alarm.at("alarm") == "NOSPACE") client_.send_request("/v3/maintenance/alarm", alarm, timeout);
+    if (alarm.at("alarm") == "NOSPACE" && (is_own_alarm(alarm) || is_overdue))
+      client_.send_request("/v3/maintenance/alarm", alarm, timeout);
   }
-  return true;
+  return must_shrink;
 }
 
 bool EtcdMetadata::has_quorum(Duration timeout) {

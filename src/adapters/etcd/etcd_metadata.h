@@ -35,8 +35,9 @@ class EtcdMetadata {
   /// Returns once a majority of the disks record every write that this object has seen as committed. etcd
   /// discards any later entry when it opens a disk without the other members.
   void sync_commit_index(Duration timeout);
-  /// etcd refuses all writes once its database has reached its quota. If so, this discards the old revisions,
-  /// shrinks this member's database, clears the alarm and returns true.
+  /// etcd refuses all writes once a member's database has reached its quota. If so, this discards the old
+  /// revisions, shrinks this member's database, clears this member's alarm and returns true. Later calls
+  /// clear the alarm of a member that has not done the same in time, and has therefore failed.
   bool clear_space_alarm(Duration timeout);
   /// Whether the member serves a linearizable read of restored metadata. Does not throw.
   bool has_quorum(Duration timeout);
@@ -49,6 +50,8 @@ class EtcdMetadata {
   /// The Raft terms in the last two responses; empty before these.
   std::string last_term_;
   std::string previous_term_;
+  /// When this member shrank its database, if an alarm has been raised ever since.
+  std::optional<std::chrono::steady_clock::time_point> defragmentation_time_;
 };
 
 }  // namespace tracksplit

@@ -65,7 +65,8 @@ AdminRequest parse_channel_creation(const json& body) {
           .name = request.name,
           .channel = request,
           .max_kbps = {.video = body.contains("video_kbps") ? request.rates.video.kbps : 0,
-                       .audio = body.contains("audio_kbps") ? request.rates.audio.kbps : 0}};
+                       .audio = body.contains("audio_kbps") ? request.rates.audio.kbps : 0},
+          .is_format_omitted = !body.contains("format")};
 }
 
 }  // namespace tracksplit

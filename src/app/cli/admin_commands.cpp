@@ -105,7 +105,9 @@ void add_create_command(CLI::App& parent) {
         client.execute_request(parse_channel_creation(*body), on_result);
       },
       format_message);
-  add_creation_option<std::string>(command, body, "--format", "synthetic (default) or h264_aac");
+  add_creation_option<std::string>(
+      command, body, "--format",
+      "synthetic or h264_aac; default: that of --pipeline, else h264_aac with credentials");
   add_creation_option<std::string>(command, body, "--pipeline", "A pipeline of the cluster configuration");
   add_creation_option<std::vector<std::string>>(command, body, "--languages", "Output languages")
       ->delimiter(',')

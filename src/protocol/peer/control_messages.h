@@ -39,7 +39,6 @@ struct CoordinatorNotice {
 /// Starts a session with the active coordinator. It is repeated when the node starts to drain.
 struct RegisterNode {
   static constexpr MessageType type = 200;
-  static constexpr size_t base_field_count = 5;
   NodeEntry node;
   /// The latest version that the node has seen, in this or an earlier process.
   ViewVersion version;
@@ -87,6 +86,8 @@ struct DirectoryUpdate {
   /// Of the whole directory of `version`, without configurations. Only coordinators can check it. May be
   /// empty.
   std::string signature;
+  /// The peer protocol version that every node speaks. It never decreases.
+  uint16_t cluster_version = 0;
 };
 
 /// A DirectoryUpdate without channel configurations, encoded once for all of its recipients.
@@ -103,19 +104,15 @@ struct ChannelConfigNotice {
   ChannelConfig config;
 };
 
-/// Asks a merger for a snapshot of its cached view, with the configurations that it has. A merger whose view
-/// is older than `min_version`, or of another cluster, does not answer.
+/// Asks a merger for a snapshot of its cached view, which the configurations that it has precede. A merger
+/// whose view is older than `min_version`, or of another cluster, does not answer.
 struct FetchView {
   static constexpr MessageType type = 204;
-  static constexpr size_t base_field_count = 1;
   ViewVersion min_version;
-  /// Each configuration may precede the snapshot as a ChannelConfigNotice. Together they can exceed a frame.
-  bool accepts_config_notices = false;
 };
 
 struct OpenChannel {
   static constexpr MessageType type = 210;
-  static constexpr size_t base_field_count = 4;
   uint64_t serial = 0;
   ChannelRequest request;
   LostIncarnation lost_incarnation;
@@ -179,7 +176,6 @@ enum class AdminAction : uint8_t {
 /// An operator's request to the active coordinator, on a link of its own.
 struct AdminRequest {
   static constexpr MessageType type = 220;
-  static constexpr size_t base_field_count = 6;
   AdminAction action = AdminAction::create_channel;
   /// Of the channel or node, or the id of a token or key.
   std::string name;
@@ -196,6 +192,8 @@ struct AdminRequest {
   bool is_forced = false;
   /// Only for create_channel: the bit rates of `channel` that the operator gave explicitly; otherwise zero.
   PerSource<uint32_t> max_kbps;
+  /// Only for create_channel: the operator gave no format, so the coordinator chooses that of `channel`.
+  bool is_format_omitted = false;
 };
 
 enum class AdminOutcome : uint8_t {

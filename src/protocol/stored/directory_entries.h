@@ -54,7 +54,7 @@ struct NodeEntry {
   bool is_drained = false;
   /// The node stutters more than the others of its role, so work that viewers wait for moves away.
   bool is_avoided = false;
-  /// Its peer_protocol_version. Earlier versions than 3 neither send nor store it.
+  /// Its peer_protocol_version; the default is that of the formats that did not store it.
   uint16_t protocol_version = 2;
 
   bool operator==(const NodeEntry&) const = default;

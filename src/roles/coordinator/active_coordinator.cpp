@@ -26,12 +26,6 @@ constexpr Duration max_commit_gap = control_timing.heartbeat_interval * 7 / 2;
 /// No channel name or credential id is longer.
 constexpr size_t max_block_name_size = 255;
 
-/// Branches wait for the upgrade of a merger, because a coordinator of an earlier release lists their blocks
-/// as revoked ids.
-bool supports_branches(const NodeEntry& node) {
-  return node.role == Role::merger && node.protocol_version >= 4;
-}
-
 AdminReply make_creation_reply(ClusterState& state, const AdminRequest& request,
                                const ChannelLifecycle::OpenResult& result) {
   const Error* error = std::get_if<Error>(&result);
@@ -88,7 +82,7 @@ ActiveCoordinator::ActiveCoordinator(Runtime& runtime, LinkPool& links, const Cl
       last_commit_time_(runtime.now()),
       last_commit_observed_time_(runtime.get_observed_time()),
       is_first_leader_(is_first_leader),
-      may_need_branch_(std::ranges::any_of(stored_snapshot.nodes, supports_branches)) {
+      may_need_branch_(std::ranges::count(stored_snapshot.nodes, Role::merger, &NodeEntry::role) != 0) {
   if (!is_serving_) base_version_.cluster_id = generate_nonzero_random(runtime);
 }
 
@@ -113,7 +107,7 @@ void ActiveCoordinator::handle_registration(Link& link, const RegisterNode& regi
 
   if (!is_subscribed && may_have_missing_config(registration)) {
     view_requests_[link.get_id()] = registration.node;
-    return link.send(FetchView{.min_version = {base_version_.cluster_id}, .accepts_config_notices = true});
+    return link.send(FetchView{{base_version_.cluster_id}});
   }
 
   // The node has restarted or reconnected before its old link timed out.
@@ -144,11 +138,8 @@ void ActiveCoordinator::record_merger_contact(const RegisterNode& registration) 
     empty_mergers_.insert(registration.node.id);
   // If every merger has restarted, nothing shows whether the store is a backup that lacks the latest
   // channels.
-  if (contacted_mergers_.size() == 1 && !has_running_merger_ && registry_.count_mergers() != 0) {
+  if (contacted_mergers_.size() == 1 && !has_running_merger_ && registry_.count_mergers() != 0)
     state_.skip_channel_ids(monitor_.get_unix_time());
-    // The store may be from before an upgrade.
-    may_need_branch_ |= !has_started_branch_ && supports_branches(registration.node);
-  }
 }
 
 bool ActiveCoordinator::is_store_verified() const {
@@ -184,7 +175,7 @@ bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registrati
     if (is_verified || std::max(seen.number, registration.stored_view_number) <= committed.number) {
       view_requests_[link.get_id()] = registration.node;
       merge_requests_[link.get_id()] = {};
-      link.send(FetchView{.min_version = {seen.cluster_id}, .accepts_config_notices = true});
+      link.send(FetchView{{seen.cluster_id}});
       return false;
     }
   }
@@ -210,7 +201,7 @@ bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registrati
       reject_link(link, "");
     } else {
       view_requests_[link.get_id()] = registration.node;
-      link.send(FetchView{.min_version = seen, .accepts_config_notices = true});
+      link.send(FetchView{seen});
     }
   } else if (!is_serving_ || recovery_) {
     reject_link(link, "");
@@ -277,7 +268,6 @@ void ActiveCoordinator::start_branch(std::optional<ViewHistory> other) {
   for (const AccessBlock& block : ViewHistory::make_branch_blocks(parents, runtime_.generate_random()))
     state_.set_blocked(block, true);
   may_need_branch_ = false;
-  has_started_branch_ = true;
 }
 
 bool ActiveCoordinator::check_foreign_node(const RegisterNode& registration) {

@@ -41,6 +41,8 @@ class ActiveCoordinator {
     return !recovery_ && (!is_serving_ || state_.has_changes() ||
                           get_committed_view().get_version().number < base_version_.number);
   }
+  /// An admin reply that changes nothing needs a commit too, which proves that this coordinator still leads.
+  bool needs_commit() const { return has_changes() || (!recovery_ && !admin_replies_.empty()); }
   std::vector<StoreWrite> take_writes();
   void handle_commit();
 
@@ -152,7 +154,6 @@ class ActiveCoordinator {
   bool is_first_leader_;
   /// The next update starts a branch, unless it follows a failover that a running merger has outlasted.
   bool may_need_branch_;
-  bool has_started_branch_ = false;
 };
 
 }  // namespace tracksplit

@@ -79,7 +79,8 @@ ClusterEvent make_node_event(const char* type, const NodeEntry& node, std::strin
 ClusterState::ClusterState(ClusterPolicy policy, DirectoryUpdate committed_snapshot)
     : policy_(std::move(policy)),
       next_channel_id_(committed_snapshot.next_channel_id),
-      taken_next_channel_id_(next_channel_id_) {
+      taken_next_channel_id_(next_channel_id_),
+      cluster_version_(std::max(committed_snapshot.cluster_version, min_peer_protocol_version)) {
   for (const NodeEntry& node : committed_snapshot.nodes) put_node(node);
   for (ChannelEntry& channel : committed_snapshot.channels) put_channel(std::move(channel));
   for (const AccessBlock& block : committed_snapshot.blocks) view_.set_blocked(block, true);
@@ -236,6 +237,16 @@ bool ClusterState::has_had_channels() const {
   return to_integer(next_channel_id_) % skipped_id_count != 1 || !view_.get_channels().empty();
 }
 
+void ClusterState::raise_cluster_version(uint16_t own_version) {
+  uint16_t version = own_version;
+  for (const auto& [id, node] : view_.get_nodes()) {
+    if (node.state != NodeState::lost) version = std::min(version, node.protocol_version);
+  }
+  if (version <= cluster_version_) return;
+  cluster_version_ = version;
+  record_event(fmt::format("every node is upgraded: cluster_version={}", version));
+}
+
 void ClusterState::restore_snapshot(const DirectoryUpdate& snapshot, bool keeps_all_blocks) {
   const std::set<AccessBlock> restored_blocks(snapshot.blocks.begin(), snapshot.blocks.end());
   edited_blocks_.merge(list_missing_edits(view_.get_blocks(), restored_blocks));
@@ -266,7 +277,7 @@ void ClusterState::restore_snapshot(const DirectoryUpdate& snapshot, bool keeps_
 }
 
 DirectoryUpdate ClusterState::take_changes(size_t max_entry_count, size_t max_size) {
-  DirectoryUpdate update;
+  DirectoryUpdate update{.cluster_version = taken_cluster_version_ = cluster_version_};
   size_t entry_count = 0;
   for (; entry_count < max_entry_count && !changed_blocks_.empty(); ++entry_count) {
     const AccessBlock block = changed_blocks_.extract(changed_blocks_.begin()).value();

@@ -166,6 +166,10 @@ class ClusterState {
   void skip_channel_ids(Duration unix_time);
   bool has_had_channels() const;
 
+  uint16_t get_cluster_version() const { return cluster_version_; }
+  /// Raises it to the lowest protocol version among `own_version` and the nodes that are not lost.
+  void raise_cluster_version(uint16_t own_version = peer_protocol_version);
+
   /// Replaces the directory by `snapshot`, as uncommitted changes. The blocks that were added or removed
   /// since the election, or by unverified edits that `snapshot` lacks, stay so. With `keeps_all_blocks`, no
   /// other block is removed either.
@@ -173,7 +177,7 @@ class ClusterState {
 
   bool has_changes() const {
     return !changed_nodes_.empty() || !changed_channels_.empty() || !changed_blocks_.empty() ||
-           next_channel_id_ != taken_next_channel_id_;
+           next_channel_id_ != taken_next_channel_id_ || cluster_version_ != taken_cluster_version_;
   }
   /// Returns a delta, without a version, of at most `max_entry_count` changed entries. Its channels take at
   /// most `max_size` bytes, unless there is only one. Any prefix of these deltas gives a valid directory.
@@ -200,6 +204,8 @@ class ClusterState {
   DirectoryView view_;
   ChannelId next_channel_id_;
   ChannelId taken_next_channel_id_;
+  uint16_t cluster_version_;
+  uint16_t taken_cluster_version_ = cluster_version_;
   std::set<NodeId> changed_nodes_;
   std::set<ChannelId> changed_channels_;
   std::set<AccessBlock> changed_blocks_;

@@ -74,6 +74,7 @@ class Coordinator::Impl {
       const ViewVersion version = active_->get_committed_view().get_version();
       status.details["cluster_id"] = fmt::format("{:016x}", version.cluster_id);
       status.gauges["directory_version"] = version.number;
+      status.gauges["cluster_version"] = active_->get_committed_view().get_cluster_version();
       add_cluster_status(status, active_->get_state(), active_->get_monitor(), request.channel);
     }
     return status;
@@ -124,7 +125,7 @@ class Coordinator::Impl {
   }
 
   void commit_changes() {
-    if (active_ && active_->has_changes()) election_.request_commit();
+    if (active_ && active_->needs_commit()) election_.request_commit();
   }
 
   void handle_frame(Link& link, const Frame& frame) {

@@ -80,7 +80,7 @@ class ControlPlaneTest : public testing::Test {
 
   Simulation simulation_;
   ClusterPolicy policy_;
-  /// Applies from the next election on. Without it, coordinators sign nothing, like earlier releases.
+  /// Applies from the next election on. Without it, coordinators sign nothing.
   std::optional<std::string> view_key_ = "key";
   MemoryStoreState store_state_;
   Duration store_latency_ = 1ms;

@@ -166,6 +166,13 @@ TEST_F(FailoverTest, NewLeaderDeclaresNoNodeDownWhileNodesKeepArriving) {
   expect_unchanged_views(3s);
 }
 
+TEST_F(FailoverTest, CredentialCheckDoesNotWaitForTheNextRenewal) {
+  const Duration start_time = simulation_.get_time();
+  for (int index = 0; index < 10; ++index)
+    EXPECT_EQ(execute_request({AdminAction::check_credential, "token"}), AdminOutcome::ok);
+  EXPECT_LT(simulation_.get_time() - start_time, 300ms);
+}
+
 TEST_F(FailoverTest, DeposedLeaderClosesTheLinkOfAPendingAdminRequest) {
   TestCoordinator& old_leader = get_leader();
   // The fixture's mergers never report the result of a parameter change.

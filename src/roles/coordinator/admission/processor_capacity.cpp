@@ -140,6 +140,10 @@ std::optional<uint64_t> ProcessorCapacity::find_unplaceable_cost(const PoolUsage
 }
 
 std::optional<ProcessorCapacity::Shortage> ProcessorCapacity::find_shortage(const PoolUsage& usage) const {
+  // This limit comes first, because the usable cores vary with the measured load.
+  if (usable_track_count_ && usage.track_count > *usable_track_count_)
+    return Shortage{
+        "tracks", fmt::format("needed_tracks={} usable_tracks={}", usage.track_count, *usable_track_count_)};
   if (usage.microcores > usable_microcores_) {
     const Sum unreserved = sum_nodes([](const PoolNode& node) { return node.unreserved_microcores; });
     return Shortage{
@@ -147,14 +151,17 @@ std::optional<ProcessorCapacity::Shortage> ProcessorCapacity::find_shortage(cons
                               to_cores(usage.microcores), to_cores(usable_microcores_),
                               to_cores(unreserved.total))};
   }
-  if (usable_track_count_ && usage.track_count > *usable_track_count_)
-    return Shortage{
-        "tracks", fmt::format("needed_tracks={} usable_tracks={}", usage.track_count, *usable_track_count_)};
 
   // A track needs all its cores on one node, so large tracks fit less often than the sum of cores suggests.
   for (const Reservation reservation : {Reservation::planned, Reservation::failover}) {
     if (const std::optional<uint64_t> cost = find_unplaceable_cost(usage, reservation)) {
-      return Shortage{.detail = fmt::format("no node would have capacity for a track of track_cores={:.3f}{}",
+      std::vector<PoolNode> unlimited_nodes = nodes_;
+      for (PoolNode& node : unlimited_nodes) node.max_track_count = 0;
+      const bool lacks_cores =
+          std::ranges::count(nodes_, 0, &PoolNode::max_track_count) == std::ssize(nodes_) ||
+          ProcessorCapacity(std::move(unlimited_nodes), policy_).find_unplaceable_cost(usage, reservation);
+      return Shortage{.resource = lacks_cores ? "CPU" : "tracks",
+                      .detail = fmt::format("no node would have capacity for a track of track_cores={:.3f}{}",
                                             to_cores(static_cast<int64_t>(*cost)),
                                             reservation == Reservation::failover ? " after a failure" : "")};
     }

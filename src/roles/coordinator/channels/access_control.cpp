@@ -92,6 +92,18 @@ AdminReply remove_block(ClusterState& state, const AccessBlock& block) {
 AdminRequest complete_creation(const ClusterState& state, AdminRequest creation) {
   ChannelRequest& request = creation.channel;
   const ChannelEntry* latest = state.get_view().find_channel_by_name(request.name);
+  if (creation.is_format_omitted) {
+    const std::vector<PipelineConfig>& pipelines = state.get_policy().pipelines;
+    const auto pipeline = std::ranges::find(pipelines, request.pipeline, &PipelineConfig::name);
+    if (latest != nullptr && latest->is_broadcast_running() && latest->config) {
+      request.format = latest->config->request.format;
+    } else if (pipeline != pipelines.end()) {
+      request.format = pipeline->format;
+    } else if (state.get_policy().publish_pipeline) {
+      // An ordinary publish token allows no other format.
+      request.format = MediaFormat::h264_aac;
+    }
+  }
   if (latest != nullptr && latest->is_broadcast_running()) {
     const OperatorSettings created = get_operator_settings(latest, request.format);
     set_requested_settings(request,
@@ -116,7 +128,6 @@ std::optional<AdminReply> check_creation(const ClusterState& state, const AdminR
         fmt::format("{} cannot be applied to the live channel, which has {}; end its stream first", requested,
                     actual)};
   };
-  // A creation that omits the format is synthetic, and applies to either.
   if (creation.channel.format == MediaFormat::h264_aac && config.request.format == MediaFormat::synthetic)
     return make_conflict("format=h264_aac", "format=synthetic");
   for (const Source source : all_sources) {

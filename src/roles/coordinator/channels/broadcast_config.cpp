@@ -6,7 +6,7 @@
 #include "roles/coordinator/admission/admission.h"
 #include "roles/coordinator/admission/reservation_change.h"
 #include "roles/coordinator/channels/parameter_changes.h"
-#include "roles/coordinator/pipelines/node_compatibility.h"
+#include "roles/coordinator/pipelines/request_expansion.h"
 
 namespace tracksplit {
 namespace {
@@ -43,10 +43,9 @@ IncarnationConfig make_incarnation_config(const ClusterState& state, ChannelRequ
     set_requested_settings(request, get_effective_settings(*stored));
   }
 
-  ChannelConfig config =
-      expand_request_for_nodes(request, policy.pipelines, policy.retention, state.get_view().get_nodes());
+  ChannelConfig config = expand_request(request, policy.pipelines, policy.retention);
   config.operator_settings = inherited.settings;
-  // An ingest of 0.3.0 does not apply `inherited` to a request, and compares its empty fields with these.
+  // An ingest whose directory is behind does not apply `inherited`, and compares empty fields with these.
   config.defaults.playout_delay = inherited.settings.playout_delay;
   if (const ChannelSettings defaults = apply_defaults(inherited.settings, config.defaults);
       defaults.pipeline == get_effective_settings(config).pipeline)

@@ -9,7 +9,6 @@
 namespace tracksplit {
 namespace {
 
-constexpr uint16_t min_provisional_copy_version = 4;
 /// A replica that has stopped reporting may have a leader again.
 constexpr Duration report_lifetime = 3 * orphan_report_interval;
 /// A merger is also cut off from a node that has failed, until the directory lists that node as down.
@@ -74,14 +73,6 @@ LastCopySelector::Survey LastCopySelector::survey_holders(const ChannelEntry& ch
   return survey;
 }
 
-bool LastCopySelector::are_nodes_upgraded() const {
-  return std::ranges::all_of(state_.get_view().get_nodes(), [](const auto& item) {
-    const NodeEntry& node = item.second;
-    return node.protocol_version >= min_provisional_copy_version || is_processor(node.role) ||
-           node.state == NodeState::down || node.state == NodeState::lost;
-  });
-}
-
 NodeId LastCopySelector::choose_last_copy(const ChannelEntry& channel, const std::vector<NodeId>& holders,
                                           const Survey& survey) const {
   const OrphanReport* best = survey.best_report;
@@ -108,10 +99,8 @@ NodeId LastCopySelector::choose_last_copy(const ChannelEntry& channel, const std
   if (has_lost_merger && channel.state == ChannelState::ended) return survey.best_holder;
   // Beside a lost merger, replicas report at once, so those that all run are probably in an election.
   if (has_lost_merger && survey.has_all_reports) return NodeId::none;
-  // An empty spare has nothing to serve, and an earlier release would stay with a provisional copy.
-  const bool may_serve =
-      best->last_index != LogIndex{} && (survey.best_holder == channel.last_copy || are_nodes_upgraded());
-  return may_serve ? survey.best_holder : NodeId::none;
+  // An empty spare has nothing to serve.
+  return best->last_index != LogIndex{} ? survey.best_holder : NodeId::none;
 }
 
 void LastCopySelector::check_channel(const ChannelEntry& channel) {
@@ -126,12 +115,7 @@ void LastCopySelector::check_channel(const ChannelEntry& channel) {
 
   const Survey survey = survey_holders(channel, holders);
   const OrphanReport* best_report = survey.has_all_reports ? survey.best_report : nullptr;
-  if (best_report != nullptr) {
-    // An earlier release would serve a partial copy as if it were complete.
-    const bool is_partial = is_partial_copy(channel, best_report->last_term, best_report->last_index);
-    if (best_report->last_index == LogIndex{} || (is_partial && !are_nodes_upgraded()))
-      return abandon_log(channel, holders);
-  }
+  if (best_report != nullptr && best_report->last_index == LogIndex{}) return abandon_log(channel, holders);
   // Only a replica itself knows that it cannot vote, so every holder of the most current log is asked.
   const auto reports_no_quorum = [&](NodeId merger) {
     return *find_report(channel, merger) ==
@@ -173,7 +157,7 @@ void LastCopySelector::abandon_log(ChannelEntry channel, const std::vector<NodeI
   channel.last_copy = NodeId::none;
   channel.is_log_lost = true;
   state_.put_channel(std::move(channel));
-  // An earlier release recognizes the loss only by a placement of lost mergers.
+  // This releases the empty holders.
   if (!lost_mergers.empty()) state_.set_placement(id, {lost_mergers.front()}, {});
 }
 

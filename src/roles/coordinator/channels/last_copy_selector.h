@@ -45,8 +45,6 @@ class LastCopySelector {
   Survey survey_holders(const ChannelEntry& channel, const std::vector<NodeId>& holders) const;
   NodeId choose_last_copy(const ChannelEntry& channel, const std::vector<NodeId>& holders,
                           const Survey& survey) const;
-  /// Whether all nodes can serve or read a provisional or partial last copy.
-  bool are_nodes_upgraded() const;
   /// Tells viewers that every copy is lost. What the `holders` have cannot be served.
   void abandon_log(ChannelEntry channel, const std::vector<NodeId>& holders);
 

@@ -10,11 +10,6 @@ bool has_current_report(const ClusterState& state, const ChannelEntry& channel) 
          state.now() < state.get_status(leader).report_time + max_output_delay;
 }
 
-bool sends_timeline_end(const ClusterState& state, NodeId merger) {
-  const NodeEntry* node = state.get_view().find_node(merger);
-  return node == nullptr || node->protocol_version >= 4;
-}
-
 bool may_be_cut_off(const ClusterState& state, NodeId node) {
   return state.get_view().find_node(node) != nullptr &&
          (!state.get_status(node).is_connected || state.get_status(node).is_suspected);
@@ -48,9 +43,7 @@ void inherit_timeline(const ClusterState& state, ChannelEntry& successor, const 
   // A backup that is cut off together with the majority takes the old log over, and moves its timeline on.
   std::ranges::copy_if(predecessor.backup_ingests, std::back_inserter(successor.backup_ingests),
                        std::bind_front(may_be_cut_off, std::cref(state)));
-  if (!successor.backup_ingests.empty() ||
-      (!has_current_report(state, predecessor) &&
-       std::ranges::all_of(predecessor.replicas, std::bind_front(sends_timeline_end, std::cref(state)))))
+  if (!successor.backup_ingests.empty() || !has_current_report(state, predecessor))
     successor.unconfirmed_predecessor = predecessor.id;
 }
 

@@ -11,7 +11,7 @@ class ReportSerials {
  public:
   ReportSerials(const ClusterState& state, const std::vector<StoreWrite>& stored_entries);
 
-  /// Returns false if the report was recorded before. Earlier releases send a `serial` of zero.
+  /// Returns false if the report was recorded before. A report without events has a `serial` of zero.
   bool record_serial(NodeId node, uint64_t serial);
   /// Adds at most one write.
   void take_writes(std::vector<StoreWrite>& writes);

@@ -59,7 +59,10 @@ void DirectoryPublisher::add_subscriber(Link& link, const RegisterNode& registra
 }
 
 void DirectoryPublisher::publish(const DirectoryUpdate& update) {
-  DirectoryUpdate processor_update{.version = update.version, .next_channel_id = update.next_channel_id};
+  DirectoryUpdate processor_update{.version = update.version,
+                                   .next_channel_id = update.next_channel_id,
+                                   .cluster_version = update.cluster_version};
+  const bool is_upgrade = update.cluster_version > view_.get_cluster_version();
   for (const NodeId id : update.removed_nodes) {
     const NodeEntry* node = view_.find_node(id);
     if (node != nullptr && node->state == NodeState::lost) processor_update.removed_nodes.push_back(id);
@@ -92,7 +95,7 @@ void DirectoryPublisher::publish(const DirectoryUpdate& update) {
       for (const NodeEntry& node : update.nodes) {
         if (is_needed_by_processor(subscriber.node, node)) processor_update.nodes.push_back(node);
       }
-      if (!processor_update.nodes.empty() || !processor_update.removed_nodes.empty())
+      if (is_upgrade || !processor_update.nodes.empty() || !processor_update.removed_nodes.empty())
         link->send(processor_update);
     }
   }
@@ -141,7 +144,9 @@ std::optional<DirectoryUpdate> DirectoryPublisher::make_delta(const RegisterNode
 }
 
 DirectoryUpdate DirectoryPublisher::make_empty_update() const {
-  return {.version = view_.get_version(), .next_channel_id = view_.get_next_channel_id()};
+  return {.version = view_.get_version(),
+          .next_channel_id = view_.get_next_channel_id(),
+          .cluster_version = view_.get_cluster_version()};
 }
 
 }  // namespace tracksplit

@@ -14,8 +14,10 @@ constexpr std::string_view channel_prefix = "channel/";
 constexpr std::string_view block_prefix = "block/";
 
 struct ClusterRecord {
+  static constexpr size_t base_field_count = 2;
   ViewVersion version;
   ChannelId next_channel_id = ChannelId::none;
+  uint16_t cluster_version = 0;
 };
 
 template <class Id>
@@ -40,7 +42,8 @@ VerificationRecord decode_verification_record(const std::vector<StoreWrite>& ent
 
 std::vector<StoreWrite> encode_store_writes(const DirectoryUpdate& update) {
   std::vector<StoreWrite> writes{
-      {std::string(cluster_key), encode_value(ClusterRecord{update.version, update.next_channel_id})}};
+      {std::string(cluster_key),
+       encode_value(ClusterRecord{update.version, update.next_channel_id, update.cluster_version})}};
   for (const NodeEntry& node : update.nodes)
     writes.push_back({make_key(node_prefix, node.id), encode_value(node)});
   for (const NodeId id : update.removed_nodes) writes.push_back({make_key(node_prefix, id), ""});
@@ -60,6 +63,12 @@ DirectoryUpdate decode_store_entries(const std::vector<StoreWrite>& entries) {
       const auto record = decode_value<ClusterRecord>(entry);
       snapshot.version = record.version;
       snapshot.next_channel_id = record.next_channel_id;
+      snapshot.cluster_version = record.cluster_version;
+      if (record.cluster_version > peer_protocol_version) {
+        throw std::runtime_error(
+            fmt::format("this coordinator has protocol_version={}, below cluster_version={}; upgrade it",
+                        peer_protocol_version, record.cluster_version));
+      }
     } else if (entry.key.starts_with(node_prefix)) {
       snapshot.nodes.push_back(decode_value<NodeEntry>(entry));
     } else if (entry.key.starts_with(channel_prefix)) {

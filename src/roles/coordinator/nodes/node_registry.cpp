@@ -4,7 +4,6 @@
 
 #include "base/core/timing.h"
 #include "roles/coordinator/channels/quorum_loss.h"
-#include "roles/coordinator/pipelines/node_compatibility.h"
 #include "roles/coordinator/placement/evacuation.h"
 
 namespace tracksplit {
@@ -52,10 +51,9 @@ std::optional<std::string> NodeRegistry::register_node(NodeEntry node, Duration 
   if (previous == nullptr && nodes.size() >= max_node_count) {
     return fmt::format("the cluster has max_node_count={}", max_node_count);
   }
-  if (!state_.get_view().get_channels().empty() && may_lack_log_support(node, nodes)) {
-    return fmt::format(
-        "merger {:?} has protocol_version={} and cannot apply the logs of the other mergers; upgrade it",
-        node.name, node.protocol_version);
+  if (node.protocol_version < state_.get_cluster_version()) {
+    return fmt::format("node {:?} has protocol_version={}, below cluster_version={}; upgrade it", node.name,
+                       node.protocol_version, state_.get_cluster_version());
   }
   if (previous != nullptr && previous->role != node.role) {
     return fmt::format("node_id={:x} is registered with another role", to_integer(node.id));
@@ -206,6 +204,7 @@ void NodeRegistry::check_timeouts() {
   // If most mergers are away, the cause is the network or the power, and their disks will return.
   if (!has_merger_majority()) outage_time_ = state_.now();
   if (is_in_grace_period()) return;
+  state_.raise_cluster_version();
   const bool is_outage_recent = state_.now() - outage_time_ < state_.get_policy().lost_timeout;
   std::vector<NodeId> disconnected;
   bool is_replica_away = false;
@@ -240,7 +239,7 @@ void NodeRegistry::check_timeouts() {
 void NodeRegistry::remove_node(NodeId id, std::string_view reason) {
   state_.record_event(make_node_event(event_types::node_removed, *state_.get_view().find_node(id),
                                       fmt::format("is removed: {}", reason)));
-  // An earlier release may have declared it lost.
+  // A stored entry of an earlier release has no block yet.
   if (state_.get_node_state(id) == NodeState::lost) state_.set_blocked(make_lost_merger_block(id), true);
   state_.remove_node(id);
 }

@@ -7,6 +7,7 @@
 
 #include "base/core/output_delay.h"
 #include "base/core/reservation.h"
+#include "channel/lease/fallback_schedule.h"
 
 namespace tracksplit {
 namespace {
@@ -201,6 +202,8 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
                     max_channel_parameters_size);
   // Viewers read a bundle only after their output's delay.
   config.retention = retention + compute_max_viewer_delay(config);
+  for (OutputConfig& output : config.outputs)
+    output.waits_for_captions = should_wait_for_captions(config, output);
   return config;
 }
 

@@ -118,6 +118,14 @@ TEST(ProcessorCapacity, MeasuredLoadBeyondTheDeclaredCostsIsNotAdmitted) {
   EXPECT_NEAR(ProcessorCapacity(nodes, {}).get_usable_microcores(), 78e6, 100);
 }
 
+TEST(ProcessorCapacity, ShortageAtTheTrackLimitNamesTracks) {
+  PoolUsage usage;
+  usage.count_track({.cost_microcores = 900'000}, 5);
+  const std::vector<PoolNode> busy_nodes(
+      3, {.capacity_microcores = 4'000'000, .unreserved_microcores = 3'000'000, .max_track_count = 2});
+  EXPECT_STREQ(ProcessorCapacity(busy_nodes, {}).find_shortage(usage).value().resource, "tracks");
+}
+
 TEST(ProcessorCapacity, LargeTrackNeedsANodeAfterAFailure) {
   const ProcessorCapacity pool(make_nodes(4, 8), {});
   PoolUsage usage;

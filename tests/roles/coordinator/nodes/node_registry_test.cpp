@@ -1,6 +1,7 @@
 #include "roles/coordinator/nodes/node_registry.h"
 
 #include "roles/coordinator/control_plane_fixture.h"
+#include "roles/coordinator/metadata/stored_directory.h"
 
 namespace tracksplit {
 namespace {
@@ -10,21 +11,30 @@ class NodeRegistryTest : public ControlPlaneTest {
   NodeState get_state(const TestNode& node) const { return get_view().get_nodes().at(node.entry.id).state; }
 };
 
-TEST_F(NodeRegistryTest, EarlierMergerIsRefusedOnceLogsMayHaveRecordsThatItCannotApply) {
-  const auto make_merger = [](uint64_t id, uint16_t version) {
-    return NodeEntry{
-        .id = NodeId{id}, .role = Role::merger, .name = std::to_string(id), .protocol_version = version};
+TEST_F(NodeRegistryTest, ClusterVersionRisesWithTheLastUpgradedNodeAndThenRefusesEarlierOnes) {
+  constexpr uint16_t next_version = peer_protocol_version + 1;
+  ClusterState state(policy_, {.is_snapshot = true});
+  NodeRegistry registry(state);
+  const auto register_edge = [&](uint64_t id, uint16_t version) {
+    return registry.register_node(
+        {.id = NodeId{id}, .role = Role::edge, .name = std::to_string(id), .protocol_version = version}, 0s);
   };
-  const auto find_rejection = [&](uint16_t other_version, std::vector<ChannelEntry> channels) {
-    ClusterState state(policy_, {.is_snapshot = true,
-                                 .nodes = {make_merger(1, 4), make_merger(2, other_version)},
-                                 .channels = std::move(channels)});
-    return NodeRegistry(state).register_node(make_merger(3, 3), 0s);
-  };
-  const ChannelEntry channel{.id = ChannelId{1}, .name = "news", .replicas = {NodeId{1}, NodeId{2}}};
-  EXPECT_NE(find_rejection(4, {channel}).value_or("").find("upgrade"), std::string::npos);
-  EXPECT_EQ(find_rejection(3, {channel}), std::nullopt);
-  EXPECT_EQ(find_rejection(4, {}), std::nullopt);
+  ASSERT_EQ(register_edge(1, next_version), std::nullopt);
+  ASSERT_EQ(register_edge(2, peer_protocol_version), std::nullopt);
+  registry.handle_disconnect(NodeId{2}, 0s);
+  state.raise_cluster_version(next_version);
+  EXPECT_EQ(state.get_cluster_version(), peer_protocol_version);
+
+  ASSERT_EQ(register_edge(2, next_version), std::nullopt);
+  state.take_changes(100, 1000);
+  state.raise_cluster_version(peer_protocol_version);
+  EXPECT_FALSE(state.has_changes());
+  state.raise_cluster_version(next_version);
+  ASSERT_TRUE(state.has_changes());
+  const DirectoryUpdate update = state.take_changes(100, 1000);
+  EXPECT_EQ(update.cluster_version, next_version);
+  EXPECT_NE(register_edge(3, peer_protocol_version).value_or("").find("upgrade"), std::string::npos);
+  EXPECT_THROW(decode_store_entries(encode_store_writes(update)), std::runtime_error);
 }
 
 TEST_F(NodeRegistryTest, MergersThatReturnLastAfterALongOutageAreNotLost) {
