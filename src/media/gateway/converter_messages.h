@@ -1,7 +1,7 @@
 #pragma once
 
 // Between the gateway and the program tracksplit-converter, which answers each request with one result.
-// During an upgrade, a running ingest starts the newly installed converter, so these messages and MediaFrame
+// A running ingest starts the converter of a newly installed release, so these messages and MediaFrame
 // gain fields only as docs/internals/formats.md describes.
 
 #include "base/wire/frame.h"
@@ -50,23 +50,6 @@ struct ConversionRequest {
   /// continues directly after it, in its format.
   std::optional<MediaFrame> previous_audio_packet;
 };
-
-/// Also reads the layout of version 0.2.0. Throws ProtocolError.
-inline ConversionRequest decode_conversion_request(const Bytes& body) {
-  struct RequestWithoutSplice {
-    Source source = Source::video;
-    std::optional<MediaFrame> frame;
-    VideoConversion video;
-    bool is_last = false;
-  };
-  try {
-    return decode<ConversionRequest>(body);
-  } catch (const ProtocolError&) {
-    const auto request = decode<RequestWithoutSplice>(body);
-    return {
-        .source = request.source, .frame = request.frame, .video = request.video, .is_last = request.is_last};
-  }
-}
 
 struct ConversionResult {
   static constexpr MessageType type = 2;

@@ -19,7 +19,7 @@ void serve_requests() {
   for (ssize_t size = 0; (size = read(STDIN_FILENO, buffer.data(), buffer.size())) > 0;) {
     splitter.add_input(Bytes::copy_from(ByteSpan(buffer).first(size)));
     while (const std::optional<Frame> frame = splitter.take_frame(max_queued_media_size)) {
-      const ConversionRequest request = decode_conversion_request(frame->body);
+      const auto request = decode<ConversionRequest>(frame->body);
       ByteQueue output;
       write_frame(output, request.source == Source::video ? video.convert_frame(request)
                                                           : audio.convert_frame(request));
