@@ -183,12 +183,19 @@ void HlsStream::start_outputs() {
 }
 
 void HlsStream::align_output_frame(size_t output_index, const Frame& frame) {
+  // The aligner may hold the end of an output for seconds. What happens to its connection meanwhile, such as
+  // the edge's close or an error of the next incarnation, does not concern this stream.
+  const bool is_last = is_end_of_output(frame);
+  const std::unique_ptr<Connection> closing = is_last ? std::move(connections_[output_index]) : nullptr;
   if (description_.output_delays.empty()) return handle_output_frame(output_index, frame);
-  aligner_.add_frame(output_index, frame);
-  while (const auto next = aligner_.take_frame()) {
-    // The aligner may hold frames that follow the end of their output.
-    if (connections_[next->first] != nullptr) handle_output_frame(next->first, next->second);
-  }
+  aligner_.add_frame(output_index, frame, is_last);
+  while (const auto next = aligner_.take_frame()) handle_output_frame(next->first, next->second);
+}
+
+bool HlsStream::is_end_of_output(const Frame& frame) const {
+  return frame.type == WatchEnded::type ||
+         (frame.type == WatchAccepted::type &&
+          decode<WatchAccepted>(frame.body).cursor.incarnation != incarnation_);
 }
 
 void HlsStream::handle_output_frame(size_t output_index, const Frame& frame) {
@@ -198,9 +205,7 @@ void HlsStream::handle_output_frame(size_t output_index, const Frame& frame) {
     enter_salvage(output_index, decode<BundlesSkipped>(frame.body));
   } else if (frame.type == SalvageAvailable::type) {
     is_truncated_ = true;
-  } else if (frame.type == WatchEnded::type ||
-             (frame.type == WatchAccepted::type &&
-              decode<WatchAccepted>(frame.body).cursor.incarnation != incarnation_)) {
+  } else if (is_end_of_output(frame)) {
     finish_output(output_index);
   }
 }
@@ -283,7 +288,10 @@ void HlsStream::finish_output(size_t output_index) {
     is_truncated_ ? rendition.truncate() : rendition.finish();
   };
   std::ranges::for_each(output_renditions_[output_index], finish_rendition);
-  if (std::ranges::all_of(connections_, std::logical_not()))
+  const auto is_output_finished = [this](const std::vector<size_t>& indices) {
+    return renditions_[indices.back()].rendition.is_finished();
+  };
+  if (std::ranges::all_of(output_renditions_, is_output_finished))
     std::ranges::for_each(video_renditions_, finish_rendition);
   for (const NamedRendition& named : renditions_) named.cached_playlist = {};
   on_change_(nullptr);

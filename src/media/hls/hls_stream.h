@@ -67,6 +67,7 @@ class HlsStream {
   void handle_probe_message(const WatchEnded&);
   void start_outputs();
   void align_output_frame(size_t output_index, const Frame& frame);
+  bool is_end_of_output(const Frame& frame) const;
   void handle_output_frame(size_t output_index, const Frame& frame);
   void enter_salvage(size_t output_index, const BundlesSkipped& skip);
   void add_bundle(size_t output_index, const Bundle& bundle);
@@ -100,7 +101,7 @@ class HlsStream {
   bool has_reached_retention_ = false;
   /// The output stops early, so other edges may have received more of it.
   bool is_truncated_ = false;
-  /// The probe, and then one per output until it finishes.
+  /// The probe, and then one per output until its last frame has arrived.
   std::vector<std::unique_ptr<Connection>> connections_;
   /// The best video is first. Its capacity covers the lower ones, which are added at their first frame.
   std::vector<NamedRendition> renditions_;

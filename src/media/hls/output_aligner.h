@@ -18,7 +18,8 @@ class OutputAligner {
       outputs_[index].is_early = delays[index] < std::ranges::max(delays);
   }
 
-  void add_frame(size_t output_index, const Frame& frame) {
+  /// No frame of the output follows one with `is_last`.
+  void add_frame(size_t output_index, const Frame& frame, bool is_last) {
     Output& output = outputs_[output_index];
     if (frame.type == BundlesSkipped::type) {
       const auto skip = decode<BundlesSkipped>(frame.body);
@@ -30,9 +31,6 @@ class OutputAligner {
             : 0;
     output.frames.emplace_back(end, frame);
     if (output.is_early) return;
-    // A second WatchAccepted starts the next incarnation.
-    const bool is_last = frame.type == WatchEnded::type ||
-                         (frame.type == WatchAccepted::type && std::exchange(output.is_accepted, true));
     released_end_ = is_last ? std::numeric_limits<BundleIndex>::max() : std::max(released_end_, end);
   }
 
@@ -55,7 +53,6 @@ class OutputAligner {
 
   struct Output {
     bool is_early = false;
-    bool is_accepted = false;
     /// Each output has a live salvage with other indexes, which are aligned as if they were consecutive.
     BundleIndex skipped_count = 0;
     /// Each with the index after its bundle, or zero for another message.

@@ -23,6 +23,8 @@ class HlsStreamTest : public testing::Test {
     std::unique_ptr<Connection> connection;
     std::optional<BundleIndex> next_index;
     bool accepts_salvage = false;
+    /// How many of the latest bundles its output has not released.
+    size_t delay_count = 0;
   };
 
   /// `rendition_count` is zero for bundles that have only audio.
@@ -48,7 +50,7 @@ class HlsStreamTest : public testing::Test {
 
   void release_bundles() {
     for (Viewer& viewer : viewers) {
-      while (viewer.next_index && *viewer.next_index < bundles.size())
+      while (viewer.next_index && *viewer.next_index + viewer.delay_count < bundles.size())
         viewer.connection->send(bundles[(*viewer.next_index)++]);
     }
   }
@@ -61,7 +63,9 @@ class HlsStreamTest : public testing::Test {
       if (cursor.next_bundle < first_retained_index)
         return viewer.connection->send(Error{ErrorCode::cursor_expired});
       viewer.connection->send(WatchAccepted{cursor, MediaFormat::h264_aac});
-      viewer.connection->send(FeedDescription{42, {"original"}, "en", false, bundles.size()});
+      description.released_end = bundles.size() - dub_delay_count;
+      viewer.connection->send(description);
+      viewer.delay_count = decode<WatchRequest>(frame.body).language == "es" ? dub_delay_count : 0;
       viewer.next_index = cursor.next_bundle;
       viewer.accepts_salvage = decode<WatchRequest>(frame.body).accepts_salvage;
       release_bundles();
@@ -160,6 +164,8 @@ class HlsStreamTest : public testing::Test {
   const std::vector<Bundle> clip = generate_bundles(ClipDirectory(), 2, "-bf 0 -g 60");
   const std::vector<Bundle> small_clip = generate_bundles(ClipDirectory(), 2, "-bf 0 -g 60 -s 64x36");
   std::vector<Bundle> bundles;
+  FeedDescription description{.cluster_id = 42, .languages = {"original"}, .source_language = "en"};
+  size_t dub_delay_count = 0;
   Duration next_time{};
   BundleIndex join_index = 0;
   BundleIndex first_retained_index = 0;
@@ -236,6 +242,67 @@ TEST_F(HlsStreamTest, ColdEdgeEndsThePlaylistOfAnIncarnationThatItCannotRead) {
   EXPECT_KNOWN_ISSUE(status == 503) << "the edge answers 503";
   EXPECT_THAT(playlist, HasSubstr("#EXT-X-ENDLIST"));
 }
+
+/// The output "es" runs 12 s behind the original.
+class DelayedOutputTest : public HlsStreamTest, public testing::WithParamInterface<bool> {
+ protected:
+  DelayedOutputTest() {
+    description.languages = {"original", "es"};
+    description.output_delays = {0s, 12s};
+    dub_delay_count = 12s / 33ms;
+  }
+
+  /// Ends the outputs that have sent their last bundle, as an edge does.
+  void end_outputs() {
+    for (Viewer& viewer : viewers) {
+      if (viewer.next_index != bundles.size()) continue;
+      viewer.next_index.reset();
+      const bool has_successor = GetParam();
+      if (has_successor) {
+        viewer.connection->send(WatchAccepted{{ChannelId{9}, 0}, MediaFormat::h264_aac});
+        viewer.connection->send(Error{ErrorCode::channel_ended});
+      } else {
+        viewer.connection->send(WatchEnded{});
+      }
+      simulation.run_for(10ms);
+      viewer.connection.reset();
+    }
+    simulation.run_for(10ms);
+  }
+};
+
+TEST_P(DelayedOutputTest, PlaylistsContinueAfterTheEndOfTheEarlyOutput) {
+  append_bundles(20s, 1);
+  join_index = 0;
+  std::vector<const HlsStream*> edges{&start_stream()};
+  simulation.run_for(1s);
+  while (dub_delay_count > 0) {
+    if (edges.size() == 1 && dub_delay_count < 200) {
+      edges.push_back(&start_stream());
+      simulation.run_for(1s);
+    }
+    end_outputs();
+    for (const HlsStream* edge : edges) {
+      const auto [status, playlist] = read_file(*edge, "video/playlist.m3u8");
+      ASSERT_EQ(status, 200) << playlist;
+      ASSERT_THAT(playlist, testing::Not(HasSubstr("#EXT-X-ENDLIST")));
+    }
+    dub_delay_count -= std::min<size_t>(dub_delay_count, 30);
+    for (Viewer& viewer : viewers) viewer.delay_count = std::min(viewer.delay_count, dub_delay_count);
+    release_bundles();
+  }
+  end_outputs();
+  for (const HlsStream* edge : edges) {
+    for (const NamedRendition& named : edge->get_renditions()) {
+      EXPECT_THAT(read_file(*edge, named.name + "/playlist.m3u8").second,
+                  testing::EndsWith("#EXT-X-ENDLIST\n"));
+      EXPECT_EQ(named.rendition.get_segments().back().parts.back().span.end,
+                to_media_time(SourceTime(next_time)));
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(HasSuccessor, DelayedOutputTest, testing::Bool());
 
 TEST_F(HlsStreamTest, LongerBackfillStopsAtTheRetention) {
   append_bundles(40s, 1, 8ms);
