@@ -12,6 +12,9 @@ constexpr Duration still_picture_timeout = 30 * frame_timeout;
 /// Longer than the usual retry delay of encoders, which is up to 10 s.
 constexpr Duration encoder_reconnect_timeout = 15s;
 constexpr Duration loss_report_duration = 15s;
+/// From the last frame of a stream that has ended to the start of the next one on its connection.
+constexpr Duration next_stream_timeout = 60s;
+constexpr size_t max_ended_publisher_count = 4;
 
 }  // namespace
 
@@ -26,12 +29,17 @@ EncoderConnection::~EncoderConnection() {
 
 void EncoderConnection::handle_tick() {
   if (publisher_) publisher_->handle_tick();
-  if (is_stream_closed_) return;
+  for (const auto& publisher : ended_publishers_) publisher->handle_tick();
+  ended_publishers_.remove_if(std::mem_fn(&MediaPublisher::is_finished));
+  const Duration idle_time = context_.loop.get_observed_time() - last_frame_time_;
+  if (state_ == State::ended && idle_time >= next_stream_timeout)
+    abort_stream(fmt::format("no further stream has started within timeout_s={}", next_stream_timeout / 1s));
+  if (is_stream_closed()) return;
   const bool is_slide_show = publisher_ && (publisher_->has_only_video() || awaits_end_of_slide());
   const Duration timeout = is_slide_show ? still_picture_timeout : frame_timeout;
   if (publisher_ && publisher_->get_refusal()) {
     refuse_stream(*publisher_->get_refusal());
-  } else if (context_.loop.get_observed_time() - last_frame_time_ >= timeout) {
+  } else if (idle_time >= timeout) {
     const std::string cause = context_.loop.now() < loss_expiry_ ? "; the encoder " + loss_description_ : "";
     refuse_stream(fmt::format("received no video or audio frame for {} s{}", timeout / 1s, cause));
   } else if (publisher_) {
@@ -66,13 +74,17 @@ void EncoderConnection::update_warning() {
 }
 
 void EncoderConnection::refuse_stream(const std::string& reason) {
-  if (const auto cause = publisher_ && !is_stream_closed_ ? publisher_->classify_refusal() : std::nullopt)
+  if (const auto cause = publisher_ && !is_stream_closed() ? publisher_->classify_refusal() : std::nullopt)
     context_.options.on_refusal(publisher_->get_channel_name(), *cause);
   abort_stream(reason);
 }
 
 void EncoderConnection::abort_stream(const std::string& reason) {
-  if (is_stream_closed_) return;
+  if (state_ == State::closed) return;
+  if (state_ == State::ended) {
+    interrupt_stream();
+    return disconnect_encoder(reason);
+  }
   const std::string channel = publisher_ ? publisher_->get_channel_name() : "";
   spdlog::warn("refused encoder: channel={:?} cause={:?}", channel, reason);
   if (publisher_) context_.problems.set_problem(channel, "was refused: " + reason, context_.loop.now());
@@ -81,10 +93,19 @@ void EncoderConnection::abort_stream(const std::string& reason) {
 }
 
 bool EncoderConnection::is_finished() const {
-  return is_stream_closed_ && (!publisher_ || publisher_->is_finished());
+  return is_stream_closed() && ended_publishers_.empty() && (!publisher_ || publisher_->is_finished());
 }
 
 void EncoderConnection::start_stream(PublisherOptions options, EncoderTraits traits) {
+  if (std::exchange(state_, State::open) == State::ended && publisher_) {
+    context_.addresses.remove_address(publisher_->get_channel_name(), remote_address_);
+    ended_publishers_.push_back(std::move(publisher_));
+    last_frame_time_ = context_.loop.get_observed_time();
+    loss_expiry_ = {};
+    if (ended_publishers_.size() > max_ended_publisher_count)
+      throw MediaError(fmt::format("{} earlier streams of this connection are waiting for the cluster",
+                                   ended_publishers_.size()));
+  }
   if (const auto& check_token = context_.options.check_token) {
     if (const auto refusal = check_token(options.channel.name, options.token)) {
       context_.options.on_refusal("", RefusalCause::invalid_token);
@@ -94,7 +115,8 @@ void EncoderConnection::start_stream(PublisherOptions options, EncoderTraits tra
   context_.problems.set_problem(options.channel.name, "", context_.loop.now());
   options.renew_token = context_.options.renew_token;
   options.addresses = {context_.options.ingest_address};
-  publisher_.emplace(context_, std::move(options), traits, [this] { announce_start(); });
+  publisher_ =
+      std::make_unique<MediaPublisher>(context_, std::move(options), traits, [this] { announce_start(); });
 }
 
 void EncoderConnection::add_frame(MediaFrame frame) {
@@ -102,12 +124,12 @@ void EncoderConnection::add_frame(MediaFrame frame) {
   publisher_->add_frame(std::move(frame));
 }
 
-void EncoderConnection::end_stream() { close_stream(0s); }
+void EncoderConnection::end_stream() { close_stream(State::ended, 0s); }
 
-void EncoderConnection::interrupt_stream() { close_stream(encoder_reconnect_timeout); }
+void EncoderConnection::interrupt_stream() { close_stream(State::closed, encoder_reconnect_timeout); }
 
-void EncoderConnection::close_stream(Duration reconnect_timeout) {
-  if (std::exchange(is_stream_closed_, true) || !publisher_) return;
+void EncoderConnection::close_stream(State state, Duration reconnect_timeout) {
+  if (std::exchange(state_, std::max(state_, state)) != State::open || !publisher_) return;
   context_.addresses.mark_disconnected(publisher_->get_channel_name(), remote_address_);
   publisher_->close(reconnect_timeout);
 }

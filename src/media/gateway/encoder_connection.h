@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "media/gateway/media_publisher.h"
 
 namespace tracksplit {
@@ -23,9 +25,10 @@ class EncoderConnection {
   EncoderConnection(GatewayContext& context, std::string remote_address);
 
   /// Throws MediaError unless the token is valid. Nothing of `options` is logged before that is known.
+  /// It may follow end_stream.
   void start_stream(PublisherOptions options, EncoderTraits traits = {});
   /// Null before start_stream.
-  const MediaPublisher* get_publisher() const { return publisher_ ? &*publisher_ : nullptr; }
+  const MediaPublisher* get_publisher() const { return publisher_.get(); }
   void add_frame(MediaFrame frame);
   /// `description` follows "the encoder" in the channel's diagnosis for a while.
   void report_loss(const char* description);
@@ -33,7 +36,9 @@ class EncoderConnection {
   void end_stream();
   /// The connection is gone, and the encoder may reconnect.
   void interrupt_stream();
-  bool is_stream_closed() const { return is_stream_closed_; }
+  bool is_stream_closed() const { return state_ != State::open; }
+  /// No further stream can start.
+  bool is_connection_closed() const { return state_ == State::closed; }
 
   virtual void disconnect_encoder(const std::string& reason) = 0;
   /// A stream without audio has sent the start of a picture, whose end may come only with the next one.
@@ -44,18 +49,23 @@ class EncoderConnection {
   GatewayContext& context_;
 
  private:
-  void close_stream(Duration reconnect_timeout);
+  /// After `ended`, the encoder may start another stream.
+  enum class State : uint8_t { open, ended, closed };
+
+  void close_stream(State state, Duration reconnect_timeout);
   std::string describe_problem();
   void update_warning();
 
   std::string remote_address_;
-  std::optional<MediaPublisher> publisher_;
-  /// In observed time; the creation time before the first frame.
+  /// Of the current stream. The earlier ones stay until they have delivered their frames.
+  std::unique_ptr<MediaPublisher> publisher_;
+  std::list<std::unique_ptr<MediaPublisher>> ended_publishers_;
+  /// In observed time; the time of the creation or of the publish command before the first frame.
   Instant last_frame_time_;
   std::string loss_description_;
   Instant loss_expiry_;
   std::string warning_;
-  bool is_stream_closed_ = false;
+  State state_ = State::open;
 };
 
 }  // namespace tracksplit

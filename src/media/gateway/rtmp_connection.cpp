@@ -57,7 +57,7 @@ void RtmpConnection::handle_tick() {
   slices_.handle_tick();
   EncoderConnection::handle_tick();
   flush_output();
-  if (!is_stream_closed()) return;
+  if (!is_connection_closed()) return;
   if (!linger_deadline_) linger_deadline_ = context_.loop.now() + linger_timeout;
   if (context_.loop.now() >= *linger_deadline_) close_socket();
 }

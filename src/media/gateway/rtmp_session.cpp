@@ -10,7 +10,6 @@ namespace {
 
 constexpr uint8_t rtmp_version = 3;
 constexpr size_t handshake_packet_size = 1536;
-constexpr uint32_t window_size = 5'000'000;
 constexpr uint8_t dynamic_bandwidth_limit = 2;
 constexpr uint32_t media_stream_id = 1;
 constexpr uint64_t stream_begin_event = 0;
@@ -36,10 +35,10 @@ std::string encode_status(std::string_view level, std::string_view code, std::st
 }  // namespace
 
 void RtmpSession::add_input(ByteSpan input) {
-  if (state_ == State::ended) return;
+  if (state_ == State::refused) return;
   received_size_ += input.size();
   if (!pending_input_.empty()) input = as_bytes(pending_input_.append(as_text(input)));
-  while (state_ != State::ended && read_handshake(input)) {
+  while (state_ != State::refused && read_handshake(input)) {
     const std::optional<RtmpMessage> message = chunks_.read_message(input);
     if (!message) break;
     handle_message(*message);
@@ -58,7 +57,7 @@ void RtmpSession::announce_start() {
 }
 
 void RtmpSession::refuse_stream(std::string_view reason) {
-  if (std::exchange(state_, State::ended) >= State::connected) {
+  if (std::exchange(state_, State::refused) >= State::connected) {
     send_status("error", "NetStream.Publish.Rejected", reason);
   }
 }
@@ -112,6 +111,7 @@ void RtmpSession::handle_message(const RtmpMessage& message) {
 }
 
 void RtmpSession::handle_media(RtmpMessageType type, uint32_t timestamp_ms, ByteSpan body) {
+  if (state_ == State::unpublished) return;
   if (state_ != State::publishing) throw MediaError("received media before the publish command");
   if (auto frame = type == RtmpMessageType::video ? flv_.parse_video_tag(body) : flv_.parse_audio_tag(body)) {
     frame->decode_time = std::chrono::milliseconds(timestamps_.unwrap(timestamp_ms));
@@ -154,7 +154,7 @@ void RtmpSession::handle_command(ByteSpan body) {
                        encode_status("status", "NetStream.Publish.Start", "Ready to publish."));
     }
   } else if (name == "publish") {
-    if (state_ == State::publishing) throw MediaError("a connection can publish only one stream");
+    if (state_ == State::publishing) throw MediaError("a connection can publish only one stream at a time");
     amf::read_number(reader);
     reader.read_bytes(1);  // The command object: null or undefined.
     handlers_.on_publish(join_rtmp_name(application_, amf::read_string(reader)));
@@ -164,15 +164,14 @@ void RtmpSession::handle_command(ByteSpan body) {
     throw MediaError("this port accepts only publishers; viewers use HLS on an edge");
   } else if (state_ == State::publishing &&
              (name == "FCUnpublish" || name == "deleteStream" || name == "closeStream")) {
-    state_ = State::ended;
+    state_ = State::unpublished;
     handlers_.on_end();
   }
 }
 
 void RtmpSession::send_connect_result(double transaction_id) {
-  send_control(RtmpMessageType::window_size, window_size, 4);
-  send_control(RtmpMessageType::set_peer_bandwidth,
-               2 * max_acknowledgement_interval << 8 | dynamic_bandwidth_limit, 5);
+  send_control(RtmpMessageType::window_size, announced_window_size, 4);
+  send_control(RtmpMessageType::set_peer_bandwidth, announced_window_size << 8 | dynamic_bandwidth_limit, 5);
   send_user_control(stream_begin_event, 0);
   send_message(RtmpMessageType::amf0_command,
                encode_result(transaction_id) +

@@ -12,7 +12,7 @@ class RtmpSession {
   struct Handlers {
     std::function<void(std::string_view stream_name)> on_publish;
     MediaFrameHandler on_frame;
-    /// The encoder has ended its stream on purpose.
+    /// The encoder has ended its stream on purpose. It may publish another one.
     std::function<void()> on_end;
   };
 
@@ -31,11 +31,22 @@ class RtmpSession {
   std::string take_output() { return std::exchange(output_, {}); }
 
  private:
-  enum class State : uint8_t { awaiting_hello, awaiting_hello_echo, connected, publishing, ended };
+  /// After `unpublished`, the encoder may publish again.
+  enum class State : uint8_t {
+    awaiting_hello,
+    awaiting_hello_echo,
+    connected,
+    publishing,
+    unpublished,
+    refused
+  };
 
-  /// Half the bandwidth limit that this server announces. An encoder that has exited answers any message with
-  /// a reset, which discards its unsent data, so one that has set no window is hardly ever acknowledged.
+  /// An encoder that has exited answers any message with a reset, which discards its unsent data, so one that
+  /// has set no window is hardly ever acknowledged.
   static constexpr uint64_t max_acknowledgement_interval = 1'000'000'000;
+  /// The window size and the bandwidth limit that this server announces. Encoders take either as the number
+  /// of bytes that they may send without an acknowledgement.
+  static constexpr uint64_t announced_window_size = 2 * max_acknowledgement_interval;
 
   bool read_handshake(ByteSpan& input);
   void handle_message(const RtmpMessage& message);

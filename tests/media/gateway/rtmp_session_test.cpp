@@ -83,6 +83,38 @@ TEST(RtmpSessionTest, EncoderWithoutAWindowIsNotAcknowledged) {
   EXPECT_EQ(recording.session.take_output(), "");
 }
 
+TEST(RtmpSessionTest, EncoderIsAcknowledgedWithinEveryAnnouncedWindow) {
+  RecordingSession recording;
+  const auto read_control_value = [](const std::string& output, std::string_view size_and_type) -> uint64_t {
+    const size_t offset = output.find("\2\0\0\0\0\0"s.append(size_and_type));
+    if (offset == std::string::npos) return 0;
+    return BigEndianReader(as_bytes(output).subspan(offset + 12), "control message").read_integer(4);
+  };
+  const std::string replies = recording.session.take_output();
+  // Window Acknowledgement Size and Set Peer Bandwidth.
+  const uint64_t window_size =
+      std::min(read_control_value(replies, "\4\5"), read_control_value(replies, "\5\6"));
+  ASSERT_GT(window_size, 0);
+  // A large chunk size, and then messages that the session ignores, of one chunk each.
+  recording.add_input(encode_message(RtmpMessageType::set_chunk_size, 0, "\0\1\0\0"s));
+  const std::string message = "\4\0\0\0\1\0\0\x12\1\0\0\0"s + std::string(0x10000, 'x');
+  for (uint64_t size = 0; read_control_value(recording.session.take_output(), "\4\3") == 0;
+       size += message.size()) {
+    ASSERT_LT(size, window_size);
+    recording.session.add_input(as_bytes(message));
+  }
+}
+
+TEST(RtmpSessionTest, MediaBetweenTwoStreamsIsIgnored) {
+  RecordingSession recording;
+  recording.add_input(encode_command("FCUnpublish") + encode_message(RtmpMessageType::audio, 900, "\xaf\1x") +
+                      encode_command("deleteStream") + encode_command("createStream") +
+                      encode_command("publish", amf::encode_string("sport")) +
+                      encode_message(RtmpMessageType::audio, 23, "\xaf\1x"));
+  EXPECT_EQ(parse_stream_name(recording.stream_name).channel.name, "sport");
+  EXPECT_THAT(recording.get_times_ms(), ElementsAre(23));
+}
+
 TEST(RtmpSessionTest, TimestampsPass24And32Bits) {
   RecordingSession recording;
   for (const uint32_t time : {0xfffffeU, 0xffffffU, 0x1000020U, 0x80000000U, 0xfffffff0U, 0x10U}) {
