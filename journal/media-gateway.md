@@ -11,7 +11,7 @@ take no real media should not load media libraries.
 | --- | --- | --- |
 | Position | A publisher inside the ingest process, on its own thread | Feeding the ingest's streams directly would save one loopback hop, but would repeat the publisher's resend, redirect and incarnation logic. Sharing the ingest's event loop was built first; it cannot work with TLS, because that loop dials with node credentials. |
 | RTMP | An I/O-free parser, which can be fuzzed | libavformat serves one publisher per listener and librtmp only the handshake. nginx-rtmp would be a second server to run. |
-| MPEG-TS | biTStream's header-only accessors, driven by arriving packets | libavformat's demuxer pulls its input, so it needs a thread per stream. It was not measured. |
+| MPEG-TS | biTStream's header-only accessors, driven by arriving packets | libavformat's demuxer: see [transport-stream.md](transport-stream.md). |
 | SRT | libsrt in a module that is loaded only with `--srt-listen` | Linking it would map libsrt and GnuTLS into every node. |
 
 ## B-frames

@@ -1,4 +1,6 @@
 add_component(gateway tracksplit_aac tracksplit_client tracksplit_h264 tracksplit_stage absl::strings)
+file(GLOB mpegts_sources CONFIGURE_DEPENDS mpegts/*.cpp)
+target_sources(tracksplit_gateway PRIVATE ${mpegts_sources})
 
 # A module that the gateway loads on demand, so that only ingests with an SRT listener map libsrt and GnuTLS.
 pkg_check_modules(srt REQUIRED IMPORTED_TARGET srt)

@@ -3,9 +3,9 @@
 #include "base/net/socket.h"
 #include "media/gateway/big_endian.h"
 #include "media/gateway/encoder_connection.h"
+#include "media/gateway/mpegts/transport_stream_parser.h"
 #include "media/gateway/srt_access.h"
 #include "media/gateway/srt_server.h"
-#include "media/gateway/transport_stream_parser.h"
 
 namespace tracksplit {
 
@@ -29,6 +29,9 @@ class SrtConnection final : public EncoderConnection {
           "has packet loss that SRT did not repair, which freezes the picture until the next keyframe: raise "
           "its SRT latency or lower its bitrate");
     }
+    if (parser_.take_missing_times())
+      report_loss(
+          "sends reordered pictures without a PTS, which are dropped: put each into its own PES packet");
   }
   void handle_tick() override {
     run_or_refuse([&] { parser_.handle_tick(); });

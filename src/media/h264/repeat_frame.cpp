@@ -45,8 +45,8 @@ std::optional<FrameHeader> parse_frame_header(const SequenceParameters& paramete
     reader.skip_codes(3);  // first_mb_in_slice, slice_type and pic_parameter_set_id
     if (parameters.has_separate_color_planes) reader.read_bits(2);
     header.frame_number = reader.read_bits(parameters.frame_number_bit_count);
-    if (parameters.allows_fields && reader.read_flag())
-      reader.read_flag();                     // field_pic_flag, bottom_field_flag
+    header.is_field = parameters.allows_fields && reader.read_flag();
+    if (header.is_field) reader.read_flag();  // bottom_field_flag
     if (header.is_idr) reader.skip_codes(1);  // idr_pic_id
     header.order_count = reader.read_bits(parameters.order_count_bit_count);
     return header;

@@ -10,6 +10,7 @@ namespace tracksplit::h264 {
 struct FrameHeader {
   bool is_idr = false;
   bool is_reference = false;
+  bool is_field = false;
   int64_t frame_number = 0;
   /// pic_order_cnt_lsb.
   int64_t order_count = 0;

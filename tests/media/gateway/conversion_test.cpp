@@ -6,9 +6,9 @@
 #include "base/net/socket.h"
 #include "media/aac/adts.h"
 #include "media/gateway/gateway_fixture.h"
+#include "media/gateway/mpegts/transport_stream_parser.h"
 #include "media/gateway/rtmp_samples.h"
 #include "media/gateway/stream_normalizer.h"
-#include "media/gateway/transport_stream_parser.h"
 #include "media/h264/nal_units.h"
 #include "media/h264/sequence_parameters.h"
 
@@ -45,9 +45,10 @@ std::string encode_tag(const MediaFrame& frame) {
 
 class ConversionTest : public MediaGatewayTest {
  protected:
-  /// The audio must be AAC-LC at 48 kHz in stereo.
-  void publish_frames(const std::vector<MediaFrame>& frames) {
-    std::string stream = handshake + encode_command("publish", amf::encode_string("news")) +
+  /// The audio must be AAC-LC at 48 kHz in stereo. All calls use one connection.
+  void publish_frames(const std::vector<MediaFrame>& frames, const std::string& name = "news") {
+    std::string stream = (socket.is_open() ? "" : handshake) +
+                         encode_command("publish", amf::encode_string(name)) +
                          encode_message(RtmpMessageType::audio, 0, "\x90mp4a\x11\x90");
     for (const MediaFrame& frame : frames) {
       stream +=
@@ -56,7 +57,7 @@ class ConversionTest : public MediaGatewayTest {
     }
     ByteQueue output;
     output.append(Bytes::copy_from(stream + encode_command("deleteStream")));
-    const UniqueDescriptor socket = start_connect(resolve_address(get_gateway().get_rtmp_address()));
+    if (!socket.is_open()) socket = start_connect(resolve_address(get_gateway().get_rtmp_address()));
     ASSERT_TRUE(run_until([&] {
       send_queue(socket.get(), output);
       return progress.is_ended;
@@ -87,7 +88,20 @@ class ConversionTest : public MediaGatewayTest {
   }
 
   const ChannelRequest small_reservation{.rates = {.video = {33333us}}, .picture_size = {{320, 180}}};
+  UniqueDescriptor socket;
 };
+
+TEST_F(ConversionTest, OneConnectionPublishesSeveralStreams) {
+  const std::vector<MediaFrame> frames = encode_frames({.duration_s = 1});
+  for (const std::string name : {"rehearsal", "news", "news"}) {
+    progress = {};
+    units = {};
+    ASSERT_NO_FATAL_FAILURE(publish_frames(frames, name));
+    EXPECT_EQ(request.channel.name, name);
+    EXPECT_EQ(units.video.size(), 30);
+  }
+  EXPECT_EQ(session_ids.size(), 3);
+}
 
 struct CodecCase {
   const char* name;

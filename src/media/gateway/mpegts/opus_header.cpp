@@ -1,4 +1,4 @@
-#include "media/gateway/opus_header.h"
+#include "media/gateway/mpegts/opus_header.h"
 
 #include "media/gateway/big_endian.h"
 

@@ -1,4 +1,4 @@
-#include "media/gateway/transport_stream_parser.h"
+#include "media/gateway/mpegts/transport_stream_parser.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "media/gateway/transport_packet_splitter.h"
+#include "media/gateway/mpegts/transport_packet_splitter.h"
 
 #include <bitstream/mpeg/ts.h>
 #include <fmt/format.h>

@@ -1,0 +1,2 @@
+pkg_check_modules(reference_ffmpeg REQUIRED IMPORTED_TARGET libavformat libavcodec libavutil)
+add_component_test(mpegts tracksplit_gateway tracksplit_test_clip PkgConfig::reference_ffmpeg)
