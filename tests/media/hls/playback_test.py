@@ -6,6 +6,7 @@ With SCREENSHOT_PATH set, the browser test saves a picture there.
 
 import base64
 import contextlib
+import gzip
 import http.client
 import json
 import os
@@ -243,7 +244,11 @@ class PlaybackTest(unittest.TestCase):
         fetch_url(segment_url)
         with urllib.request.urlopen(segment_url) as response:
             self.assertEqual(response.headers["X-Cache"], "HIT")
-            self.assertEqual(response.headers["Access-Control-Allow-Origin"], "*")
+            self.assertEqual(response.headers.get_all("Access-Control-Allow-Origin"), ["*"])
+        wait_until(lambda: int(fetch_response(segment_url).headers["Age"]) in range(2, 30), "the header Age")
+        headers = {"Accept-Encoding": "gzip", "Cookie": "name=" + 20_000 * "x"}
+        with urllib.request.urlopen(urllib.request.Request(playlist_url, headers=headers)) as response:
+            self.assertTrue(gzip.decompress(response.read()).startswith(b"#EXTM3U"))
 
         kill_timer = threading.Timer(2, self.kill_node, ["edge-0"])
         kill_timer.start()
@@ -344,8 +349,10 @@ class PlaybackTest(unittest.TestCase):
 
         for name in ("edge-0", "edge-1"):
             self.kill_node(name)
-        wait_until(lambda: fetch_response(urls[0]).status >= 500, "a failure of the edges")
-        wait_until(lambda: "/live/news/" in failure_log.read_text(), "the failure in the log")
+        wait_until(lambda: fetch_response(urls[0]).status == 502, "a failure of the edges")
+        self.assertEqual(fetch_response(cached_url).headers["Access-Control-Allow-Origin"], "*")
+        wait_until(lambda: re.search(r"/live/news/\S+ status=502 edge=127", failure_log.read_text()),
+                   "the failure in the log")
         cache_paths = [path for path in self.directory.glob("tracksplit/*") if path.is_file()]
         self.assertTrue(cache_paths)
         for path in (failure_log, self.directory / "nginx-error.log", *cache_paths):
