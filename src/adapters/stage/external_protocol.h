@@ -22,7 +22,8 @@ inline constexpr int stage_server_protocol_version = 1;
 /// uint32_t size and an annotation follow the payload.
 struct ExternalInputHeader {
   uint32_t payload_size = 0;
-  /// unit_flags::keyframe and unit_flags::decode_only; with annotations also `fallback` and `withheld`.
+  /// unit_flags::keyframe and unit_flags::decode_only; with annotations also `fallback` and `withheld`. For
+  /// audio also external_restart_flag.
   uint32_t flags = 0;
   int64_t timestamp_us = 0;
   int32_t presentation_offset_us = 0;
@@ -46,6 +47,10 @@ inline constexpr uint32_t external_replay_count_mask = 0xffff << external_replay
 /// In an answer, it requests notices of the publisher's pauses, which needs "has_bursty_input" in the start
 /// line. In an input header, it marks such a notice, which has no payload and gets no answer.
 inline constexpr uint32_t external_pause_flag = 0x40000000;
+
+/// In an input header: this audio unit is the first of another publisher session, such as a restarted
+/// encoder's. The timestamps do not show that, because the leader closes the gap between two sessions.
+inline constexpr uint32_t external_restart_flag = 0x20000000;
 
 /// The payload is an error message, and the stage has failed.
 inline constexpr uint32_t external_error_flag = 0x80000000;

@@ -5,6 +5,7 @@
 
 #include "adapters/stage/external_protocol.h"
 #include "adapters/stage/external_stage.h"
+#include "adapters/stage/media_stage_configs.h"
 #include "adapters/stage/stage_server.h"
 
 namespace tracksplit {
@@ -53,6 +54,24 @@ void check_stage_server(const StageProgram& server, const OfferLease& offer) {
 }
 
 }  // namespace
+
+void check_stage_position(const std::string& name, const StageConfig& stage, const StagePosition& position) {
+  if (!is_bundled_program(stage)) return;
+  const auto require_condition = [&](bool condition, std::string_view requirement) {
+    if (!condition)
+      throw std::invalid_argument(fmt::format("stage {:?}: kind {:?} {}", name, stage.kind, requirement));
+  };
+  const bool is_detector = stage.kind == "detect_faces";
+  const bool is_face_blur = stage.kind == get_face_blur_config().kind;
+  const bool is_video = is_detector || is_face_blur || stage.kind == "render";
+  require_condition(is_video == (position.source == Source::video),
+                    is_video ? R"(needs source = "video")" : R"(needs source = "audio")");
+  require_condition(is_detector == position.is_analyser,
+                    is_detector ? R"(must be the input of another video stage, such as one of kind "render")"
+                                : "returns no annotations, so it cannot be the input of a video stage");
+  require_condition(!is_face_blur || !position.has_input,
+                    R"(reads no annotations, so it cannot have an input: use "detect_faces" and "render")");
+}
 
 void check_stage_program(ProgramLauncher& launcher, const OfferLease& offer) {
   const auto servers = launcher.list_servers();

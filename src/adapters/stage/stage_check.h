@@ -9,4 +9,13 @@ namespace tracksplit {
 /// program that is missing or slow passes, because its leases report that.
 void check_stage_program(ProgramLauncher& launcher, const OfferLease& offer);
 
+struct StagePosition {
+  Source source = Source::video;
+  bool has_input = false;
+  bool is_analyser = false;
+};
+
+/// Throws std::invalid_argument if `stage` is a bundled one that fails every lease at `position`.
+void check_stage_position(const std::string& name, const StageConfig& stage, const StagePosition& position);
+
 }  // namespace tracksplit

@@ -24,22 +24,28 @@ struct ProcessorFlags {
   std::vector<std::string> stage_directories;
 };
 
-/// Refuses parameters that would fail every lease, before a channel depends on them.
+/// Refuses a stage that would fail every lease, before a channel depends on it.
+void check_stage(ProgramLauncher& launcher, const PipelineConfig& pipeline, const PipelineStage& stage) {
+  check_stage_position(stage.name, stage.config,
+                       {stage.source, !stage.input.empty(), is_analyser(pipeline, stage)});
+  if (!stage.is_checked_at_start) return;
+  const auto& languages = stage.supported_languages.empty() ? pipeline.languages : stage.supported_languages;
+  for (const std::string& language :
+       std::span(languages).first(stage.is_per_language ? languages.size() : 1)) {
+    const std::string track_name = stage.is_per_language ? stage.name + "." + language : stage.name;
+    check_stage_program(launcher,
+                        {.format = pipeline.format,
+                         .track = {.name = track_name, .source = stage.source, .stage = stage.config}});
+  }
+}
+
 void check_stage_parameters(ProgramLauncher& launcher, const PipelineConfig& pipeline, Source pool) {
-  for (const PipelineStage& stage : pipeline.stages) {
-    if (stage.source != pool || !stage.is_checked_at_start) continue;
-    const auto& languages =
-        stage.supported_languages.empty() ? pipeline.languages : stage.supported_languages;
-    for (const std::string& language :
-         std::span(languages).first(stage.is_per_language ? languages.size() : 1)) {
-      const std::string track_name = stage.is_per_language ? stage.name + "." + language : stage.name;
-      try {
-        check_stage_program(launcher, {.format = pipeline.format,
-                                       .track = {.name = track_name, .source = pool, .stage = stage.config}});
-      } catch (const std::invalid_argument& error) {
-        throw std::invalid_argument(fmt::format("pipeline {:?}: {}", pipeline.name, error.what()));
-      }
+  try {
+    for (const PipelineStage& stage : pipeline.stages) {
+      if (stage.source == pool) check_stage(launcher, pipeline, stage);
     }
+  } catch (const std::invalid_argument& error) {
+    throw std::invalid_argument(fmt::format("pipeline {:?}: {}", pipeline.name, error.what()));
   }
 }
 

@@ -1,4 +1,5 @@
 // tracksplit-stage-render: blurs the regions that an analyser has found, and draws an optional overlay.
+// Without an analyser as its input, it only draws the overlay.
 
 #include "media/stages/annotation.h"
 #include "media/stages/blur.h"
@@ -11,7 +12,9 @@ namespace {
 class RenderStage final : public VideoFilterStage {
  public:
   RenderStage(StageStart& start, ResultWriter write_result)
-      : VideoFilterStage(start, std::move(write_result), 0us), overlay_(start.parameters) {
+      : VideoFilterStage(start, std::move(write_result), 0us),
+        has_annotations_(start.has_annotations),
+        overlay_(start.parameters) {
     // The node's cores are shared out by reservation.
     cv::setNumThreads(0);
   }
@@ -20,8 +23,7 @@ class RenderStage final : public VideoFilterStage {
 
  private:
   bool accept_picture(const Presentation& presentation) override {
-    if (pending_annotations_.empty())
-      throw std::invalid_argument("this stage needs an analyser as its input");
+    if (!has_annotations_) return true;
     const nlohmann::json annotation = parse_annotation(pending_annotations_.front());
     pending_annotations_.pop_front();
     // The regions are those of the unit's own picture, so they do not apply to a repeated one.
@@ -43,6 +45,7 @@ class RenderStage final : public VideoFilterStage {
     overlay_.draw_overlay(picture);
   }
 
+  const bool has_annotations_;
   Overlay overlay_;
   /// Of the unanswered live units.
   std::deque<std::string> pending_annotations_;

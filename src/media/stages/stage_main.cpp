@@ -50,7 +50,7 @@ nlohmann::json read_start_line(Source source) {
   return start;
 }
 
-/// Passes the notices of pauses before the unit to `stage`.
+/// Passes the notices of pauses and restarts before the unit to `stage`.
 std::optional<Unit> read_unit(Source source, MediaStage& stage) {
   ExternalInputHeader header;
   while (true) {
@@ -69,6 +69,7 @@ std::optional<Unit> read_unit(Source source, MediaStage& stage) {
             .duration_us = header.duration_us,
             .payload = Bytes::allocate(header.payload_size)};
   if (!read_input(unit.payload.get_writable_data(), unit.payload.size())) return std::nullopt;
+  if ((header.flags & external_restart_flag) != 0) stage.handle_restart(unit.timestamp);
   return unit;
 }
 
@@ -141,6 +142,7 @@ void serve_lease(Source source, const MediaStageFactory& create_stage, AnswerStr
   StageStart start{.language = start_line.at("language"),
                    .parameters = StageParameters(start_line.at("parameters")),
                    .is_analyser = start_line.contains("lane"),
+                   .has_annotations = has_annotations,
                    .has_sentences = start_line.value("has_sentences", false),
                    .max_replay_time = start_line.value("max_replay_ms", int64_t{0}) * 1ms,
                    .may_lack_history = start_line.value("may_lack_history", false),

@@ -20,6 +20,8 @@ struct StageStart {
   StageParameters parameters;
   /// The lease is a lane of a stage whose results another video stage reads as annotations.
   bool is_analyser = false;
+  /// The stage has such a stage as its input.
+  bool has_annotations = false;
   /// See StageConfig::max_replay_time.
   bool has_sentences = false;
   Duration max_replay_time{};
@@ -48,6 +50,9 @@ class MediaStage {
   virtual void handle_idle() {}
   /// The publisher has paused; see external_pause_flag.
   virtual void handle_pause() {}
+  /// Precedes the first unit of another publisher session. Nothing that the stage derives from earlier units
+  /// may appear in the results of later ones.
+  virtual void handle_restart(SourceTime /*timestamp*/) {}
   /// No unit follows, so every outstanding result must be written.
   virtual void finish_stream() {}
 };

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "adapters/stage/stage_check.h"
 #include "media/stages/annotation.h"
 #include "media/stages/red_square.h"
 
@@ -134,8 +135,6 @@ TEST_F(VideoChain, AModelThatExitsOrAnswersTwiceFailsItsLease) {
 
 TEST_F(VideoChain, AStageAtTheWrongPositionOfAChainFails) {
   const std::vector<Unit> input = generate_scene(3, "-bf 0");
-  EXPECT_THAT(get_failure_reason(make_stage_offer("render", Source::video), input),
-              HasSubstr("needs an analyser"));
   EXPECT_THAT(get_failure_reason(make_stage_offer("detect_faces", Source::video), input),
               HasSubstr("must be the input"));
   OfferLease offer = make_stage_offer("face_blur", Source::video);
@@ -143,6 +142,39 @@ TEST_F(VideoChain, AStageAtTheWrongPositionOfAChainFails) {
   EXPECT_THAT(get_failure_reason(offer, input), HasSubstr("reads no annotations"));
   offer.track.lane = Lane{};
   EXPECT_THAT(get_failure_reason(offer, input), HasSubstr("returns no annotations"));
+}
+
+TEST_F(VideoChain, RendererWithoutAnAnalyserDrawsOnlyItsOverlay) {
+  const std::vector<Unit> input =
+      clips.generate_units("-f lavfi -i color=gray:s=320x180:d=0.2 -c:v libx264 -bf 0");
+  const std::vector<Unit> output =
+      process_units(make_stage_offer("render", Source::video, {{"overlay_text", "29,99 €"}}), input);
+  for (const Unit& unit : output) EXPECT_FALSE(unit.has_flag(unit_flags::repeated));
+  const std::string expected = clips.decode_video(input, 320, 180).back();
+  const std::string actual = clips.decode_video(output, 320, 180).back();
+  EXPECT_EQ(actual.substr(0, 320), expected.substr(0, 320));
+  EXPECT_NE(actual, expected);
+}
+
+TEST(StagePositionTest, StartCheckRefusesABundledStageAtTheWrongPosition) {
+  const auto get_error = [](const std::string& kind, const StagePosition& position) -> std::string {
+    try {
+      check_stage_position("name", {.kind = kind}, position);
+      return "";
+    } catch (const std::invalid_argument& error) {
+      return error.what();
+    }
+  };
+  EXPECT_THAT(get_error("detect_faces", {}), HasSubstr("must be the input"));
+  EXPECT_THAT(get_error("face_blur", {.has_input = true}), HasSubstr("reads no annotations"));
+  EXPECT_THAT(get_error("render", {.is_analyser = true}), HasSubstr("returns no annotations"));
+  EXPECT_THAT(get_error("render", {.source = Source::audio}), HasSubstr(R"(needs source = "video")"));
+  EXPECT_THAT(get_error("denoise", {}), HasSubstr(R"(needs source = "audio")"));
+  EXPECT_EQ(get_error("render", {}), "");
+  EXPECT_EQ(get_error("render", {.has_input = true}), "");
+  EXPECT_EQ(get_error("detect_faces", {.has_input = true, .is_analyser = true}), "");
+  EXPECT_EQ(get_error("captions", {.source = Source::audio, .has_input = true}), "");
+  EXPECT_EQ(get_error("custom", {.is_analyser = true}), "");
 }
 
 TEST(Annotation, RejectsWhatCouldBeMistakenForNoRegions) {
