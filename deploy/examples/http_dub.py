@@ -83,6 +83,8 @@ def main() -> None:
             block = json.loads(line)
             # A speech service would get these samples instead of the sentences.
             requests.read(SAMPLE_SIZE * block["channel_count"] * block["sample_count"])
+            if block["is_restart"]:
+                pending.clear()
             for sentence in block["sentences"]:
                 if not sentence["is_final"]:
                     continue

@@ -25,7 +25,7 @@ foreach(browser chromium firefox)
   add_browser_tests(weak_link_test.py ${browser} weak_link language_changes hls_language_changes)
   set(state_tests hls_dropout hls_end suspended_encoder second_destroy dead_edge paused_picture encoder_restart)
   add_browser_tests(state_test.py ${browser} ${state_tests})
-  set_property(TEST player.${browser}.hls_language_changes player.${browser}.encoder_restart
+  set_property(TEST player.${browser}.hls_language_changes
                PROPERTY SKIP_REGULAR_EXPRESSION "skipped .known issue: ")
   foreach(name language_changes hls_language_changes ${state_tests})
     set_property(TEST player.${browser}.${name} APPEND PROPERTY LABELS extended)

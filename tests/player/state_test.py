@@ -169,8 +169,7 @@ class StateTest(unittest.TestCase):
         position = self.evaluate_expression("video.currentTime")
         wait_for_page(self.browser, f"video.currentTime > {position + 4} && player.state == 'live'")
         captions = self.evaluate_expression("captions")
-        if old_captions := [text for text, height in captions.items() if height == 144]:
-            self.skipTest(f"known issue: {old_captions=} were shown over the new picture")
+        self.assertEqual([text for text, height in captions.items() if height == 144], [])
 
 
 if __name__ == "__main__":

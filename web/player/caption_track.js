@@ -26,6 +26,8 @@ export class CaptionTrack {
     if (!text) return;
     const previous = this.#cues.at(-1);
     if (previous) previous.endTime = Math.min(previous.endTime, time);
+    // A blank caption only removes the previous one.
+    if (!text.trim()) return;
     // A cue's text is WebVTT markup.
     const cue = new VTTCue(time, time + CUE_DURATION_S, text.replaceAll('&', '&amp;').replaceAll('<', '&lt;'));
     this.#element.track.addCue(cue);

@@ -32,6 +32,7 @@ class ExternalStage final : public Stage {
         progress_timeout_(std::clamp<Duration>(offer.track.stage.max_latency, 0us, 24h) +
                           external_stage_grace),
         lane_(offer.track.get_lane()),
+        is_audio_(offer.track.source == Source::audio),
         has_annotations_(offer.track.analyser),
         max_answer_size_(offer.track.lane ? max_annotation_size : max_payload_size),
         allowed_flags_(unit_flags::stage_result |
@@ -63,6 +64,9 @@ class ExternalStage final : public Stage {
     uint32_t flags = unit.flags & (unit_flags::keyframe | unit_flags::decode_only);
     if (!lane_.contains(position)) flags |= unit_flags::decode_only;
     if (has_annotations_) flags |= unit.flags & (unit_flags::fallback | unit_flags::withheld);
+    // Each session numbers its units anew.
+    if (is_audio_ && unit.sequence < std::exchange(last_sequence_, unit.sequence))
+      flags |= external_restart_flag;
     encode(input_, ExternalInputHeader{.payload_size = static_cast<uint32_t>(unit.payload.size()),
                                        .flags = flags,
                                        .timestamp_us = unit.timestamp.time_since_epoch().count(),
@@ -197,6 +201,7 @@ class ExternalStage final : public Stage {
   const std::string kind_;
   const Duration progress_timeout_;
   const Lane lane_;
+  const bool is_audio_;
   const bool has_annotations_;
   const size_t max_answer_size_;
   const uint32_t allowed_flags_;
@@ -206,6 +211,7 @@ class ExternalStage final : public Stage {
   UniqueDescriptor session_;
   ByteQueue input_;
   std::deque<PendingUnit> pending_units_;
+  uint64_t last_sequence_ = 0;
   Instant last_progress_time_;
   ExternalOutputHeader header_;
   Bytes payload_;

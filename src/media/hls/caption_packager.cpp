@@ -78,7 +78,13 @@ class CaptionPackager final : public Packager {
 
   /// Late captions in one part all start with it, so those that `unit` could hide stay as lines of its cue.
   /// The rule ignores the actual parts, whose boundaries differ between edges before their first segment.
+  /// A blank caption ends the cue.
   void add_caption(const Unit& unit, Duration bundle_start) {
+    if (unit.payload.as_text().find_first_not_of(' ') == std::string_view::npos) {
+      captions_.clear();
+      expiry_time_ = {};
+      return;
+    }
     const Duration time = to_media_time(unit.timestamp);
     Caption added{escape_cue_text(unit.payload.as_text()), std::max(time, bundle_start)};
     std::erase_if(captions_, [&](const Caption& earlier) {

@@ -36,6 +36,11 @@ class ModelDriver {
     if (auto sentence = reader_.extract_sentence(packet, timestamp_)) input_sentences_.push_back(*sentence);
     return packet;
   }
+  void handle_restart(SourceTime timestamp) {
+    reader_ = {};
+    writer_.discard_sentences();
+    model_->handle_restart(timestamp);
+  }
   /// Of the latest unit.
   SourceTime get_timestamp() const { return timestamp_; }
 
@@ -97,6 +102,7 @@ class AnnotatingStage final : public MediaStage {
     if (!unit.has_flag(unit_flags::decode_only)) driver_.write_result(packet, {});
   }
 
+  void handle_restart(SourceTime timestamp) override { driver_.handle_restart(timestamp); }
   void finish_stream() override { driver_.get_model().finish_stream(); }
 
  private:
@@ -135,6 +141,13 @@ class FilteringStage final : public MediaStage {
   }
 
   void handle_idle() override { write_outstanding_results(); }
+
+  void handle_restart(SourceTime timestamp) override {
+    write_outstanding_results();
+    voice_over_.discard_speech();
+    decoder_.discard_overlap();
+    driver_.handle_restart(timestamp);
+  }
 
   void finish_stream() override {
     write_outstanding_results();

@@ -27,6 +27,9 @@ class AudioModel {
   /// The time of the oldest input whose final sentence process_block has not returned yet. A sentence stage's
   /// successor gets the input from there again.
   virtual SourceTime get_replay_time() const { return no_replay; }
+  /// The next block, at `timestamp`, is the first of another publisher session. No later call may return a
+  /// sentence of the earlier input.
+  virtual void handle_restart(SourceTime /*timestamp*/) {}
   /// No block follows. Throws if work on another thread has failed.
   virtual void finish_stream() {}
 };

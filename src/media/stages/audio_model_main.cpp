@@ -36,7 +36,10 @@ class ProgramModel final : public AudioModel {
   Traits get_traits() const override { return traits_; }
   SourceTime get_replay_time() const override { return replay_time_; }
 
+  void handle_restart(SourceTime timestamp) override { restart_time_ = timestamp; }
+
   void process_block(AudioBlock& block, SourceTime timestamp, std::vector<Sentence>& sentences) override {
+    const SourceTime pending_input_time = std::min(replay_time_, timestamp);
     const int64_t timestamp_us = timestamp.time_since_epoch().count();
     write_block(block, timestamp_us, std::exchange(sentences, {}));
     nlohmann::json answer = read_object();
@@ -52,8 +55,11 @@ class ProgramModel final : public AudioModel {
     replay_time_ = replay_from.is_null() ? no_replay : SourceTime(Duration(replay_from.get<int64_t>()));
     if (traits_.replaces_audio) read_block(block);
     for (const nlohmann::json& object : answer["sentences"]) {
-      sentences.push_back(parse_sentence(object, timestamp));
-      if (object.contains("speech")) sentences.back().speech = read_speech(object["speech"]);
+      Sentence sentence = parse_sentence(object, timestamp);
+      if (object.contains("speech")) sentence.speech = read_speech(object["speech"]);
+      // A model need not know of restarts: its times show which session a sentence belongs to.
+      if (restart_time_ <= (object.contains("end_us") ? sentence.end : pending_input_time))
+        sentences.push_back(std::move(sentence));
     }
   }
 
@@ -65,6 +71,7 @@ class ProgramModel final : public AudioModel {
     nlohmann::json objects = nlohmann::json::array();
     for (const Sentence& sentence : sentences) objects.push_back(format_sentence(sentence));
     program_.write_line({{"timestamp_us", timestamp_us},
+                         {"is_restart", SourceTime(Duration(timestamp_us)) == restart_time_},
                          {"sample_rate", sample_rate},
                          {"channel_count", channel_count},
                          {"sample_count", samples.size() / channel_count},
@@ -110,6 +117,7 @@ class ProgramModel final : public AudioModel {
   /// Of the mono samples that the other modes get.
   int sample_rate_ = 0;
   SourceTime replay_time_ = no_replay;
+  SourceTime restart_time_ = SourceTime::min();
   Resampler resampler_;
 };
 

@@ -21,6 +21,8 @@ constexpr Duration reading_time_per_byte = 25ms;
 /// More text than this takes to read is shown faster.
 constexpr Duration max_backlog_duration = 10s;
 constexpr size_t max_waiting_count = 1024;
+/// Removes the current caption, whereas an empty result keeps it.
+constexpr char blank_line = ' ';
 
 bool continues_character(char byte) { return (byte & 0xc0) == 0x80; }
 
@@ -52,7 +54,11 @@ class CaptionsStage final : public MediaStage {
     if (const auto sentence = reader_.extract_sentence(packet, now);
         sentence && !precedes_gap(*sentence, now))
       schedule_lines(*sentence, now);
-    const std::string line = take_line(now);
+    std::string line = take_line(now);
+    // A predecessor may have shown a line just before the first unit.
+    if (!line.empty() || !last_line_time_) last_line_time_ = now;
+    if (std::exchange(is_restart_, false) && line.empty() && now - *last_line_time_ < display_duration)
+      line.push_back(blank_line);
     if (unit.has_flag(unit_flags::decode_only)) return;
     const bool needs_replay = has_replay_count_ && (!lines_.empty() || reader_.is_in_sentence());
     const uint32_t replay_count = needs_replay ? tracker_.count_units(busy_start_time_, 0) : 0;
@@ -73,6 +79,15 @@ class CaptionsStage final : public MediaStage {
       next_line_time_ = SourceTime::min();
     }
     write_held_result();
+  }
+
+  void handle_restart(SourceTime /*timestamp*/) override {
+    finish_stream();
+    reader_ = {};
+    lines_.clear();
+    shown_size_ = 0;
+    next_line_time_ = SourceTime::min();
+    is_restart_ = true;
   }
 
   void finish_stream() override {
@@ -103,6 +118,7 @@ class CaptionsStage final : public MediaStage {
       if (line.is_repetition) continue;
       text += (text.empty() ? "" : "\n") + line.text;
       shown_size_ = line.partial_size;
+      last_line_time_ = input_time_;
     }
     std::erase_if(lines_, [this](const Line& line) { return line.time <= input_time_; });
     for (Line& line : lines_) {
@@ -119,7 +135,7 @@ class CaptionsStage final : public MediaStage {
     }
   }
 
-  /// After a gap that outlasts a caption, as at an encoder's restart, earlier words would appear over
+  /// After a gap that outlasts a caption, as after a suspension, earlier words would appear over
   /// unrelated pictures.
   void discard_lines_at_gap(SourceTime now) {
     const SourceTime previous_time = std::exchange(input_time_, now).value_or(now);
@@ -198,6 +214,9 @@ class CaptionsStage final : public MediaStage {
   SourceTime busy_start_time_;
   std::optional<SourceTime> input_time_;
   std::optional<SourceTime> gap_end_;
+  std::optional<SourceTime> last_line_time_;
+  /// The next unit is the first of another publisher session.
+  bool is_restart_ = false;
   /// Of the sentence that is still growing.
   size_t shown_size_ = 0;
 };

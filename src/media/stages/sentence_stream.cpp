@@ -43,6 +43,11 @@ Bytes SentenceWriter::embed_fragment(Bytes packet) {
   return *result;
 }
 
+void SentenceWriter::discard_sentences() {
+  sentences_.clear();
+  fragment_index_ = 0;
+}
+
 SourceTime SentenceWriter::get_replay_time() const {
   SourceTime time = no_replay;
   for (const Sentence& sentence : sentences_) time = std::min(time, sentence.replay_time);

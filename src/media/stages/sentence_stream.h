@@ -12,13 +12,14 @@ namespace tracksplit {
 
 class SentenceWriter {
  public:
-  /// With `adds_transcripts`, stage programs of release 0.2.0 can read the text too.
+  /// With `adds_transcripts`, each sentence is also passed on as a Transcript.
   explicit SentenceWriter(bool adds_transcripts) : adds_transcripts_(adds_transcripts) {}
 
   /// Throws std::runtime_error if sentences come faster than the packets carry them.
   void add_sentence(const Sentence& sentence);
   /// Returns `packet` with the next fragment, if there is one and it fits.
   Bytes embed_fragment(Bytes packet);
+  void discard_sentences();
   bool is_in_sentence() const { return fragment_index_ != 0; }
   /// The earliest of the sentences that it holds.
   SourceTime get_replay_time() const;

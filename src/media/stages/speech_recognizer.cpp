@@ -101,6 +101,7 @@ void SpeechRecognizer::queue_chunk(Chunk chunk) {
   }
   if (error_) std::rethrow_exception(error_);
   const auto now = std::chrono::steady_clock::now();
+  chunk.session_start = session_start_;
   chunks_.emplace_back(std::move(chunk)).deadline = now + max_lag_;
   if (chunks_.front().deadline <= now) {
     // One long gap leaves whole sentences after it; discarding only the late chunks would cut every word.
@@ -108,6 +109,15 @@ void SpeechRecognizer::queue_chunk(Chunk chunk) {
     chunks_.front().follows_gap = true;
   }
   change_signal_.notify_all();
+}
+
+void SpeechRecognizer::discard_audio(SourceTime timestamp) {
+  resampler_ = {};
+  partial_chunk_ = {};
+  const std::lock_guard lock(mutex_);
+  chunks_.clear();
+  sentences_.clear();
+  session_start_ = recognized_end_ = timestamp;
 }
 
 void SpeechRecognizer::stop_recognition() {
@@ -137,9 +147,11 @@ void SpeechRecognizer::recognize_until_stopped(const std::stop_token& stop) {
   // The time that the decoder's first sample would have if the audio had had no gap.
   SourceTime origin;
   Duration decoded_duration{};
+  SourceTime decoded_session_start = SourceTime::min();
   const auto report_text = [&](bool is_final) {
     std::optional<Sentence> sentence = read_hypothesis(*decoder, origin, is_final);
     const std::lock_guard lock(mutex_);
+    if (decoded_session_start != session_start_) return;
     if (sentence) sentences_.push_back(std::move(*sentence));
     if (is_final) recognized_end_ = origin + decoded_duration;
   };
@@ -153,6 +165,14 @@ void SpeechRecognizer::recognize_until_stopped(const std::stop_token& stop) {
     utterance_chunk_count = 0;
   };
   while (const std::optional<Chunk> chunk = take_chunk(stop)) {
+    if (chunk->session_start != decoded_session_start) {
+      ps_end_utt(decoder.get());
+      ps_start_stream(decoder.get());
+      ps_start_utt(decoder.get());
+      utterance_chunk_count = 0;
+      decoded_duration = {};
+      decoded_session_start = chunk->session_start;
+    }
     if (chunk->follows_gap) {
       if (utterance_chunk_count != 0) end_utterance();
       const std::lock_guard lock(mutex_);

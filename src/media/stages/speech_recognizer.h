@@ -21,6 +21,8 @@ class SpeechRecognizer {
   /// sentence. Only audio that is far ahead of real time blocks, and no longer than that. Throws if the
   /// recognizer has failed.
   void add_audio(const AudioBlock& block, SourceTime timestamp);
+  /// Drops all audio that has been added, and its sentences. The next audio starts at `timestamp`.
+  void discard_audio(SourceTime timestamp);
   /// An utterance yields about one sentence per second while it grows, and a final one with its words.
   std::vector<Sentence> take_sentences();
   /// Where the audio begins whose final sentence has not been taken.
@@ -35,6 +37,8 @@ class SpeechRecognizer {
     std::chrono::steady_clock::time_point deadline;
     /// The audio before it has been discarded.
     bool follows_gap = false;
+    /// The value of `session_start_` when it was queued.
+    SourceTime session_start;
   };
 
   void queue_chunk(Chunk chunk);
@@ -55,6 +59,8 @@ class SpeechRecognizer {
   std::vector<Sentence> sentences_;
   /// The audio before it is silence, or has its final sentence.
   SourceTime recognized_end_ = SourceTime::min();
+  /// The argument of the last call of discard_audio.
+  SourceTime session_start_ = SourceTime::min();
   std::exception_ptr error_;
   std::jthread thread_;
 };

@@ -18,6 +18,7 @@ class TranscribeModel final : public AudioModel {
   }
 
   SourceTime get_replay_time() const override { return recognizer_.get_replay_time(); }
+  void handle_restart(SourceTime timestamp) override { recognizer_.discard_audio(timestamp); }
   void finish_stream() override { recognizer_.stop_recognition(); }
 
  private:

@@ -1,6 +1,7 @@
 #pragma once
 
-// The form in which the stage programs of release 0.2.0 pass text on; sentence_stream.h has the current one.
+// The short ASCII form in which a custom stage that works on encoded units exchanges text with the bundled
+// ones (docs/integrating/custom-stages.md). Among themselves, those use sentence_stream.h.
 
 #include <optional>
 #include <span>

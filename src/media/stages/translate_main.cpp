@@ -42,6 +42,7 @@ class TranslateModel final : public AudioModel {
   }
 
   SourceTime get_replay_time() const override { return queue_.get_replay_time(); }
+  void handle_restart(SourceTime /*timestamp*/) override { queue_.discard_texts(); }
   void finish_stream() override { queue_.finish_translation(); }
 
  private:

@@ -28,6 +28,12 @@ void TranslationQueue::add_text(std::string text, SourceTime arrival_time) {
   arrival_times_.push_back(arrival_time);
 }
 
+void TranslationQueue::discard_texts() {
+  texts_.clear();
+  arrival_times_.clear();
+  is_translation_unused_ = translation_.valid();
+}
+
 std::optional<Sentence> TranslationQueue::take_translation(Duration duration) {
   std::optional<Sentence> sentence;
   if (translation_.valid()) {
@@ -38,8 +44,8 @@ std::optional<Sentence> TranslationQueue::take_translation(Duration duration) {
       return std::nullopt;
     }
     sentence = translation_.get();
-    if (!is_self_test_) arrival_times_.pop_front();
-    if (std::exchange(is_self_test_, false) || sentence->speech.samples.empty()) sentence.reset();
+    if (!is_translation_unused_) arrival_times_.pop_front();
+    if (std::exchange(is_translation_unused_, false) || sentence->speech.samples.empty()) sentence.reset();
   }
   if (!texts_.empty()) {
     start_translation(std::move(texts_.front()));

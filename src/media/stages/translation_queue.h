@@ -15,6 +15,8 @@ class TranslationQueue {
 
   /// Throws if sentences come much faster than they are translated.
   void add_text(std::string text, SourceTime arrival_time);
+  /// Also discards the result of the translation in progress.
+  void discard_texts();
   /// The `arrival_time` of the first text whose translation has not been taken.
   SourceTime get_replay_time() const { return arrival_times_.empty() ? no_replay : arrival_times_.front(); }
   /// The audio has advanced by `duration`. Audio that is far ahead of real time waits for a translation until
@@ -33,7 +35,8 @@ class TranslationQueue {
   /// Of the translation in progress and of `texts_`.
   std::deque<SourceTime> arrival_times_;
   std::future<Sentence> translation_;
-  bool is_self_test_ = true;
+  /// `translation_` is the self-test, or its text has been discarded.
+  bool is_translation_unused_ = true;
   std::chrono::steady_clock::time_point translation_start_time_;
   /// The audio that has passed since `translation_` started.
   Duration lead_{};

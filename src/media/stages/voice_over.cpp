@@ -40,6 +40,11 @@ void VoiceOver::mix_speech(AudioBlock& block, SourceTime timestamp, std::vector<
   }
 }
 
+void VoiceOver::discard_speech() {
+  waiting_sentences_.clear();
+  samples_.clear();
+}
+
 SourceTime VoiceOver::get_replay_time(bool is_audible) const {
   return std::min(is_audible ? current_replay_time_ : no_replay,
                   waiting_sentences_.empty() ? no_replay : waiting_sentences_.front().replay_time);

@@ -14,6 +14,8 @@ class VoiceOver {
   /// in which that starts. While too much speech is waiting, a further sentence keeps only its text and its
   /// turn. It starts none without `may_start`.
   void mix_speech(AudioBlock& block, SourceTime timestamp, std::vector<Sentence>& sentences, bool may_start);
+  /// Ends the current sentence, and drops the waiting ones.
+  void discard_speech();
   /// How many of the latest blocks have had no speech.
   size_t get_idle_block_count() const { return idle_block_count_; }
   bool is_idle() const { return samples_.empty() && waiting_sentences_.empty(); }

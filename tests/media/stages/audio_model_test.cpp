@@ -330,6 +330,25 @@ TEST_F(AudioModelTest, CaptionsDropWaitingLinesOnlyAtAGapThatOutlastsACaption) {
   }
 }
 
+TEST_F(AudioModelTest, CaptionsEndWithTheirSession) {
+  std::vector<Unit> input = write_sentences(
+      generate_silence(1), {{{repeat_text("one ", 15)}}, {{repeat_text("two ", 15)}}, {{"29 dollars"}}});
+  const size_t restart_index = input.size();
+  append_session(input, generate_silence(4));
+  append_session(input, write_sentences(generate_silence(4), {{{"new show"}}}));
+  const OfferLease captions = make_stage_offer("captions", Source::audio);
+  const std::vector<Unit> output = process_units(captions, input);
+  EXPECT_THAT(output[restart_index - 1].payload.as_text(), testing::EndsWith("29 dollars"));
+  EXPECT_EQ(output[restart_index].payload.as_text(), " ") << "the last line must be removed";
+  std::string later_text;
+  for (const Unit& unit : std::span(output).subspan(restart_index + 1)) later_text += unit.payload.as_text();
+  EXPECT_EQ(later_text, "new show");
+
+  // A successor sees the restart in its replay.
+  for (const StageResult& result : run_lease(STAGE_PROGRAM_DIRECTORY, captions, input, 0, restart_index + 1))
+    EXPECT_EQ(result.payload, output[to_integer(result.position)].payload);
+}
+
 TEST_F(AudioModelTest, CaptionsDoNotRepeatTheLinesOfEarlierVersions) {
   std::vector<Unit> input = generate_silence(10);
   const std::string start = repeat_text("one ", 15);
@@ -402,6 +421,39 @@ TEST_F(AudioModelTest, SentenceThatIsNotSpokenKeepsItsTextAndIsMarked) {
   ASSERT_EQ(join_texts(sentences), "abcd");
   EXPECT_EQ(sentences.back().start, sentences.back().end);
   EXPECT_EQ(marked_count, 1);
+}
+
+TEST_F(AudioModelTest, VoiceOverEndsWithItsSession) {
+  // At the restart, "a" is being spoken, "b" waits for its turn, and the model still has "c".
+  install_model(R"({"mode": "speak"})", R"(
+    pending = globals().setdefault("pending", [])
+    pending += [(index + 20, block["timestamp_us"], sentence["text"]) for sentence in block["sentences"]]
+    answer["sentences"] = []
+    if pending and index >= pending[0][0]:
+        speech = {"sample_rate": 8000, "sample_count": 32000}
+        answer["sentences"], data = [{"text": pending.pop(0)[2], "speech": speech}], b"\0\100\0\0\0\300\0\0" * 8000
+    answer["replay_from_us"] = pending[0][1] if pending else None)");
+  std::vector<Unit> input = write_sentences(generate_silence(1), {{{"a"}}, {{"b"}}});
+  const size_t restart_index = input.size();
+  input.back() = write_sentences({input.back()}, {{{"c"}}}).front();
+  append_session(input, generate_silence(12));
+  constexpr size_t new_sentence_index = 200;
+  input[new_sentence_index] = write_sentences({input[new_sentence_index]}, {{{"d"}}}).front();
+
+  const std::vector<Unit> output = run_model(input);
+  const std::vector<Unit> second_session(output.begin() + restart_index, output.end());
+  EXPECT_EQ(join_texts(read_sentences(output)), "ad");
+  EXPECT_GT(find_onset(second_session), input[new_sentence_index].timestamp);
+}
+
+TEST_F(AudioModelTest, BundledTranslationEndsWithItsSession) {
+  std::vector<Unit> input = generate_silence(1);
+  input.back().payload = embed_transcript(input.back().payload, {"the house is red", true}).value();
+  append_session(input, generate_silence(30));
+  input[100].payload = embed_transcript(input[100].payload, {"the dog is black", true}).value();
+  const std::vector<Unit> output =
+      process_units(make_stage_offer("translate", Source::audio, {{"max_lag_ms", 120'000}}), input);
+  EXPECT_THAT(join_texts(read_sentences(output)), testing::ContainsRegex("^[Ee]l perro es negro\\.$"));
 }
 
 TEST_F(AudioModelTest, SuccessorWaitsForItsServiceAndSkipsNoSpeechWhileItCatchesUp) {

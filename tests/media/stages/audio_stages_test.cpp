@@ -11,7 +11,6 @@
 
 #include "adapters/stage/stage_check.h"
 #include "channel/merge/silence.h"
-#include "known_issues/expected_failure.h"
 #include "media/stages/clip.h"
 #include "media/stages/transcript.h"
 
@@ -261,22 +260,19 @@ TEST(Transcribe, GivesNoCaptionForSpeechBeforeAnEncodersRestart) {
 
 TEST(Transcribe, GivesNoCaptionForSpeechBeforeARestartWhoseGapIsClosed) {
   const ClipDirectory clips;
+  // The first session ends in the middle of its sentence, and the second one speaks at once.
   std::vector<Unit> input = generate_speech(clips);
-  // A new session with another clock follows the previous one by about 140 ms, however late it starts.
-  const SourceTime stop_time = input[0].timestamp + 2500ms;
-  std::erase_if(input, [&](const Unit& unit) {
-    return unit.timestamp >= stop_time && unit.timestamp < stop_time + 7s;
-  });
-  for (Unit& unit : input) {
-    if (unit.timestamp >= stop_time) unit.timestamp -= 7s - 140ms;
-  }
+  std::erase_if(input,
+                [end = input[0].timestamp + 2500ms](const Unit& unit) { return unit.timestamp >= end; });
+  const size_t restart_index = input.size();
+  append_session(input, clips.generate_units("-f lavfi -i \"flite=text='thank you very much':voice=slt\" "
+                                             "-af apad=whole_dur=20 -ar 48000 -c:a aac"));
   const std::vector<Unit> transcribed = process_units(make_waiting_offer("transcribe"), input);
   const std::vector<Unit> captions = process_units(make_stage_offer("captions", Source::audio), transcribed);
-  ASSERT_EQ(captions.size(), input.size());
-  const auto late_caption = std::ranges::find_if(
-      captions, [&](const Unit& unit) { return !unit.payload.empty() && unit.timestamp >= stop_time; });
-  EXPECT_KNOWN_ISSUE(late_caption != captions.end())
-      << "a caption follows the restart: " << late_caption->payload.as_text();
+  std::string text;
+  for (const Unit& unit : std::span(captions).subspan(restart_index)) text += unit.payload.as_text();
+  EXPECT_THAT(text, HasSubstr("much"));
+  EXPECT_THAT(text, testing::Not(testing::ContainsRegex("good|morning|welcome")));
 }
 
 TEST(Transcribe, KeepsAnsweringWhileTheRecognizerIsStalledAndThenSkipsAhead) {

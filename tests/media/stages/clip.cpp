@@ -114,6 +114,16 @@ std::vector<float> ClipDirectory::decode_audio(const std::vector<Unit>& units) c
   return samples;
 }
 
+void append_session(std::vector<Unit>& units, const std::vector<Unit>& session) {
+  const Duration offset = units.back().timestamp + 140ms - session.front().timestamp;
+  // generate_units does not number its units.
+  if (units.back().sequence == 0) units.back().sequence = units.size() - 1;
+  for (uint64_t sequence = 0; const Unit& unit : session) {
+    units.emplace_back(unit).timestamp += offset;
+    units.back().sequence = sequence++;
+  }
+}
+
 void process_units(const OfferLease& offer, const std::vector<Unit>& input, LeaseRange range,
                    std::vector<Unit>& output) {
   StageHarness harness(STAGE_PROGRAM_DIRECTORY, offer);

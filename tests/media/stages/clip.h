@@ -33,6 +33,10 @@ class ClipDirectory {
   std::filesystem::path path_;
 };
 
+/// Appends the units of another publisher session as a leader does: with their own sequence numbers, and
+/// shortly after the last unit, however late they have started.
+void append_session(std::vector<Unit>& units, const std::vector<Unit>& session);
+
 /// The positions of one lease: decode-only from `first`, live from `first_live`, up to `end`.
 struct LeaseRange {
   size_t first = 0;
