@@ -71,6 +71,16 @@ A packet lasts up to 139 ms, so a grid of whole packets moved it by up to 62 ms.
 a player that counts samples drift with each pause. The grid now has half or quarter packets, but still one packet per
 slot: continuous audio is within 24 ms, the error after a pause stays below one packet, and that part is marked.
 
+## A change of the aspect ratio
+
+Chromium's own HLS player stretches pictures to the aspect ratio of the segment's header. A phone that rotated inside a segment was 569x320 for 2 s.
+
+| Option | Verdict |
+| --- | --- |
+| A `pasp` box of 2:2, so that the header gives the shape of a pixel instead | Not built: ffmpeg prefers that box to the stream's own ratio, and ignores later headers |
+| A header without a size, or a second header inside the segment | Not built: neither is valid CMAF, and Apple's players cannot be tested here |
+| Start the next segment at that keyframe, ahead of its window | Chosen. A segment's start now depends on two earlier windows, so an edge discards 4.5 to 6.75 s at its start instead of 4 s |
+
 ## Each check can fail
 
 | Planted fault | Result |

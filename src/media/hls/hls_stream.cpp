@@ -11,9 +11,8 @@ namespace {
 constexpr std::array<std::string_view, max_rendition_count> video_names{"video", "video-1", "video-2"};
 /// The listed segments, the open one, and one that a delayed playlist of another edge may still list.
 constexpr size_t required_segment_count = Rendition::listed_segment_count + 2;
-/// The listed segments and the open one, the packagers' warm-up, and the window in which it ends.
 constexpr Duration backfill_duration =
-    (Rendition::listed_segment_count + 3) * Rendition::window_duration + Packager::max_memory;
+    static_cast<int>(required_segment_count + Rendition::warmup_window_count) * Rendition::window_duration;
 /// Also covers a held picture and the frames since its keyframe.
 constexpr Duration max_backfill_duration = backfill_duration + max_picture_hold + 20s;
 /// The range of bundle rates for which the backfill is sized. Below 30 frames a second, audio may form

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "adapters/stage/media_stage_configs.h"
 #include "base/http/http_message.h"
+#include "media/h264/bit_rate.h"
 
 namespace tracksplit {
 namespace {
@@ -16,6 +18,8 @@ using Segment = Rendition::Segment;
 constexpr size_t detailed_segment_count = 3;
 /// Includes a margin for a processor failover on top of the three parts that the specification requires.
 constexpr Duration part_hold_back = 1s;
+/// Bounds the estimate of a bitrate.
+constexpr double max_frame_rate = 120;
 
 /// Edges share no wall clock with the publisher, so dates are media times counted from 1970.
 std::string format_date(Duration media_time) {
@@ -47,6 +51,20 @@ void include_bit_rates(BitRates& rates, const Rendition& rendition) {
     total_duration += segment.get_duration();
   }
   rates.average = std::max(rates.average, std::min(rates.peak, compute_rate(total_size, total_duration)));
+}
+
+/// A show may start with silence or a still picture, and players read BANDWIDTH only once. So it is at least
+/// the peak that the bundled stages reach by default, with the margin of their rate control and of MP4.
+double estimate_peak_bit_rate(const PackagedPart& format, bool is_lower_video) {
+  constexpr double margin = 1.2;
+  constexpr double bit_rate_per_channel = 64e3;
+  if (format.channel_count != 0) return margin * bit_rate_per_channel * format.channel_count;
+  const PictureSize size = format.picture_size;
+  const auto lower =
+      std::ranges::find(lower_renditions, std::min(size.width, size.height), &LowerRendition::short_side);
+  if (is_lower_video && lower != lower_renditions.end()) return margin * 1000 * lower->max_kbps;
+  const double frame_rate = format.frame_duration > 0us ? 1 / to_seconds(format.frame_duration) : 0;
+  return margin * h264::get_default_bit_rate(size.get_pixel_count(), std::min(frame_rate, max_frame_rate));
 }
 
 bool is_untranslated(const Rendition& rendition) {
@@ -133,6 +151,7 @@ std::string write_multivariant_playlist(ChannelId incarnation, const std::string
     } else if (named.kind == Kind::audio) {
       const bool is_first = audio_codec.empty();
       if (is_first) audio_codec = get_format(named).codec;
+      audio_rates.peak = std::max(audio_rates.peak, estimate_peak_bit_rate(get_format(named), false));
       include_bit_rates(audio_rates, named.rendition);
       fmt::format_to(output, "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"audio\",{},URI=\"{}\",CHANNELS=\"{}\"\n",
                      describe_alternative(named, source_language, is_first), get_uri(named),
@@ -141,9 +160,9 @@ std::string write_multivariant_playlist(ChannelId incarnation, const std::string
   }
   for (const NamedRendition& named : renditions) {
     if (named.kind != Kind::video || named.rendition.get_segments().empty()) continue;
-    BitRates rates;
-    include_bit_rates(rates, named.rendition);
     const PackagedPart& video = get_format(named);
+    BitRates rates{.peak = estimate_peak_bit_rate(video, &named != &renditions.front())};
+    include_bit_rates(rates, named.rendition);
     fmt::format_to(output, "#EXT-X-STREAM-INF:BANDWIDTH={:.0f},AVERAGE-BANDWIDTH={:.0f},RESOLUTION={},",
                    rates.peak + audio_rates.peak, rates.average + audio_rates.average,
                    video.picture_size.format());

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/core/checksum.h"
+#include "media/h264/sequence_parameters.h"
 
 namespace tracksplit {
 namespace {
@@ -17,8 +18,11 @@ constexpr Duration max_absorbed_gap = 10ms;
 /// is not empty if the next window starts with one.
 constexpr Duration window_margin = 125ms;
 static_assert(window_margin > max_bundle_duration + max_absorbed_gap);
-static_assert(2 * Rendition::window_duration - window_margin + max_bundle_duration + max_absorbed_gap <
+constexpr Duration max_segment_start_interval = 2 * Rendition::window_duration - window_margin;
+static_assert(max_segment_start_interval + max_bundle_duration + max_absorbed_gap <
               Rendition::target_duration + 500ms);
+/// The lower renditions round their sizes.
+constexpr double max_aspect_ratio_error = 0.02;
 /// Filling a longer gap would push all media out of the retained segments anyway.
 constexpr Duration max_filled_gap = retained_segment_count * Rendition::window_duration;
 /// Bounds the work for a timeline that leaps ahead of real time, to that of a stream with one frame a second.
@@ -71,10 +75,11 @@ void Rendition::append_bundle(const Bundle& bundle) {
   const Duration gap = std::max(span.start - part.span.end, 0us);
   extend_gap_budget(gap_budget_per_bundle);
   if (!segment_number_ || gap > std::min(max_filled_gap, gap_budget_)) {
-    start_timeline(span.start, bundle.index == 0 ? 0s : Packager::max_memory);
+    start_timeline(span.start, bundle.index == 0);
+    if (is_random_access_point(bundle)) record_aspect_ratio(span.start, bundle);
   } else {
     gap_budget_ -= gap;
-    advance_timeline(span, is_random_access_point(bundle));
+    advance_timeline(span, bundle);
   }
   if (++segment_bundle_count_ > max_segment_bundle_count) {
     throw std::runtime_error(fmt::format("segment {} exceeds max_segment_bundle_count={}", *segment_number_,
@@ -124,7 +129,7 @@ void Rendition::start_divergence() {
   has_diverged_ = true;
 }
 
-void Rendition::start_timeline(Duration time, Duration warmup_duration) {
+void Rendition::start_timeline(Duration time, bool is_first_bundle) {
   if (time < 0s) {
     throw std::runtime_error(fmt::format("timestamp_us={} is below the minimum of {}",
                                          (time - to_media_time({})).count(), -to_media_time({}).count()));
@@ -132,24 +137,43 @@ void Rendition::start_timeline(Duration time, Duration warmup_duration) {
   segments_.clear();
   segment_number_ = time / window_duration;
   segment_bundle_count_ = 0;
-  warmup_end_ = time + warmup_duration;
+  segment_start_ = time;
+  static_assert((warmup_window_count - 1) * window_duration >= Packager::max_memory);
+  warmup_end_ = is_first_bundle ? time : get_window_start(*segment_number_ + warmup_window_count);
   pending_part_ = {.span = {time, time}, .starts_segment = true};
 }
 
-void Rendition::advance_timeline(MediaSpan span, bool is_random_access) {
-  while (span.start >= get_latest_segment_start(*segment_number_ + 1)) {
-    start_segment(get_latest_segment_start(*segment_number_ + 1));
-  }
-  if (is_random_access && span.start >= get_window_start(*segment_number_ + 1)) start_segment(span.start);
+void Rendition::advance_timeline(MediaSpan span, const Bundle& bundle) {
+  const auto get_latest_end = [this] {
+    return std::min(get_latest_segment_start(*segment_number_ + 1),
+                    segment_start_ + max_segment_start_interval);
+  };
+  while (span.start >= get_latest_end()) start_segment(get_latest_end());
+  if (is_random_access_point(bundle) &&
+      (record_aspect_ratio(span.start, bundle) || span.start >= get_window_start(*segment_number_ + 1)))
+    start_segment(span.start);
   const auto overfills_part = [&] { return span.end - pending_part_.span.start > part_target_duration; };
   if (overfills_part()) fill_gap(span.start);
   if (overfills_part()) complete_part();
+}
+
+bool Rendition::record_aspect_ratio(Duration time, const Bundle& bundle) {
+  const auto parameters = h264::parse_sequence_parameters(bundle.video.frames.front().unit.payload);
+  if (!parameters) return false;
+  const double ratio = static_cast<double>(parameters->picture_size.width) / parameters->picture_size.height;
+  const int64_t window = time / window_duration;
+  if (window != window_aspect_ratio_.first) window_aspect_ratio_ = {window, ratio};
+  // The margin makes the segment after this one start in its own window again.
+  return std::abs(ratio / window_aspect_ratio_.second - 1) > max_aspect_ratio_error &&
+         std::cmp_equal(*segment_number_, window) && time >= window * window_duration + window_margin &&
+         time > segment_start_;
 }
 
 void Rendition::start_segment(Duration time) {
   fill_gap(time);
   complete_segment();
   ++*segment_number_;
+  segment_start_ = time;
   segment_bundle_count_ = 0;
   pending_part_.starts_segment = true;
 }

@@ -12,6 +12,9 @@ namespace tracksplit {
 /// Media time is divided into windows. Segment n starts at the first random access point in window n, or near
 /// the window's end if there is none. So every edge gives a segment the same number and content, whenever it
 /// started, and no input makes a segment longer than two windows. Parts cover the timeline without holes.
+///
+/// Players stretch pictures to the aspect ratio of the segment's header. So if a later keyframe in window n
+/// has another aspect ratio than the first, segment n + 1 starts there, ahead of its window.
 class Rendition {
  public:
   static constexpr Duration window_duration = 2250ms;
@@ -20,6 +23,8 @@ class Rendition {
   /// Whole frames fill at least the required 85% of it, at every usual frame rate.
   static constexpr Duration part_target_duration = max_part_duration;
   static constexpr size_t listed_segment_count = 8;
+  /// The start of a segment depends on its own window and the two before it.
+  static constexpr int warmup_window_count = 3;
   /// Of the ids that depend on a file's content. It exceeds every media time and segment number.
   static constexpr uint64_t min_content_id = uint64_t{1} << 62U;
 
@@ -77,9 +82,11 @@ class Rendition {
   void end_preview();
   void start_divergence();
   void append_bundle(const Bundle& bundle);
-  void start_timeline(Duration time, Duration warmup_duration);
+  void start_timeline(Duration time, bool is_first_bundle);
   /// Completes what cannot hold a bundle with `span`.
-  void advance_timeline(MediaSpan span, bool is_random_access);
+  void advance_timeline(MediaSpan span, const Bundle& bundle);
+  /// Returns whether a random access point at `time` starts the next segment ahead of its window.
+  bool record_aspect_ratio(Duration time, const Bundle& bundle);
   void start_segment(Duration time);
   /// Extends the timeline to `time` without bundles. The packager fills such parts, because hls.js stalls at
   /// a part that is marked as a gap.
@@ -93,7 +100,10 @@ class Rendition {
   std::vector<Bundle> previewed_bundles_;
   /// The segment of `pending_part_`; none before the first bundle.
   std::optional<uint64_t> segment_number_;
+  Duration segment_start_{};
   size_t segment_bundle_count_ = 0;
+  /// The latest window that has a picture at a random access point, and the aspect ratio of its first one.
+  std::pair<int64_t, double> window_aspect_ratio_{-1, 0};
   /// No segment that starts earlier is kept.
   Duration warmup_end_{};
   /// How much more of gaps may be filled.

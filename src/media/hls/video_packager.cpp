@@ -3,7 +3,7 @@
 #include "base/core/held_picture.h"
 #include "media/cmaf/picture_history.h"
 #include "media/cmaf/samples.h"
-#include "media/h264/black_frame.h"
+#include "media/hls/black_frame_source.h"
 #include "media/hls/packager.h"
 
 namespace tracksplit {
@@ -14,8 +14,6 @@ constexpr Duration min_filled_pause = 500ms;
 constexpr Duration max_bridged_pause = 2 * min_filled_pause;
 /// Until then, a new viewer can wait for the next keyframe.
 constexpr Duration min_replayed_pause = 4s;
-/// The frame size limit of H.264 level 5.2. Bounds the size of a black frame.
-constexpr int64_t max_macroblock_count = 36'864;
 /// Bounds how long a frame's presentation time can affect later frames.
 constexpr Duration max_presentation_lead = 1s;
 
@@ -41,17 +39,14 @@ class VideoPackager final : public Packager {
     if (span->start >= preview_end_) return true;
     if (!has_new_frame(bundle) || bundle.video.frames.back().unit.has_flag(unit_flags::withheld))
       return false;
-    if (const auto parameters = h264::parse_sequence_parameters(bundle.video.frames.front().unit.payload);
-        parameters && parameters->macroblock_count <= max_macroblock_count) {
-      for (const size_t index : {0, 1})
-        initial_black_frames_[index] = Bytes::copy_from(h264::build_black_frame(*parameters, index));
-    }
+    black_frames_.follow_keyframe(bundle.video.frames.front().unit.payload);
     return true;
   }
 
   PackagedPart package_part(const PartInput& input) override {
     PackagedPart part;
     samples_.clear();
+    black_payloads_.clear();
     if (input.bundles.empty()) describe_start(input, part);
     for (const Bundle& bundle : input.bundles) {
       add_bundle(bundle);
@@ -80,11 +75,10 @@ class VideoPackager final : public Packager {
  private:
   enum class State : uint8_t { unknown, decodable, awaiting_keyframe };
 
-  void describe_start(const PartInput& input, PackagedPart& part) const {
-    part.is_reproducible = state_ != State::unknown && is_sample_end_known_;
+  void describe_start(const PartInput& input, PackagedPart& part) {
+    part.is_reproducible = state_ != State::unknown && is_sample_end_known_ && black_frames_.is_size_known();
     if (!input.starts_segment) return;
-    const std::span<const uint8_t> keyframe =
-        state_ == State::decodable ? std::span<const uint8_t>(keyframe_.payload) : select_black_frame(0);
+    const Bytes keyframe = state_ == State::decodable ? keyframe_.payload : black_frames_.get_frame(0);
     part.header = Bytes::copy_from(muxer_.write_header({.configuration = keyframe}));
     part.codec = get_video_codec_name(part.header);
     if (const auto parameters = h264::parse_sequence_parameters(keyframe))
@@ -100,15 +94,19 @@ class VideoPackager final : public Packager {
     if (bundle.index == 0) {
       state_ = State::awaiting_keyframe;
       is_sample_end_known_ = true;
+      black_frames_.start_channel();
     }
     if (!frames.empty()) video_end_ = span->end;
     audio_only_duration_ = frames.empty() ? audio_only_duration_ + (span->end - span->start) : 0us;
-    if (audio_only_duration_ > max_picture_hold ||
-        (!frames.empty() && frames.back().unit.has_flag(unit_flags::withheld))) {
+    const bool is_withheld = !frames.empty() && frames.back().unit.has_flag(unit_flags::withheld);
+    frames.empty() || is_withheld ? black_frames_.extend_pause(span->end - span->start)
+                                  : black_frames_.end_pause();
+    if (audio_only_duration_ > max_picture_hold || is_withheld) {
       state_ = State::awaiting_keyframe;
     } else if (is_random_access_point(bundle)) {
       state_ = State::decodable;
       keyframe_ = frames.front().unit;
+      black_frames_.follow_keyframe(keyframe_.payload);
       first_shown_time_ = frames.size() > 1 ? span->start : Duration::min();
       previous_group_end_ = latest_presentation_time_;
     }
@@ -127,6 +125,7 @@ class VideoPackager final : public Packager {
     if (std::exchange(state_, State::decodable) == State::unknown) sample_end_ = time;
     audio_only_duration_ = 0us;
     keyframe_ = frames.front().unit;
+    black_frames_.follow_keyframe(keyframe_.payload);
     video_end_ = to_media_time(frames.back().unit.timestamp) + frames.back().unit.get_duration();
     history_ = {};
     for (const OutputUnit& frame : frames) {
@@ -186,12 +185,9 @@ class VideoPackager final : public Packager {
                                              .duration = decode_span.end - decode_span.start});
   }
 
-  std::span<const uint8_t> select_black_frame(uint64_t index) const {
-    const Bytes& frame = initial_black_frames_[index % 2];
-    return frame.empty() || !keyframe_.payload.empty() ? get_black_frame(index) : frame;
+  void add_black_frame(uint64_t index, MediaSpan span) {
+    add_sample(black_payloads_.emplace_back(black_frames_.get_frame(index)), span);
   }
-
-  void add_black_frame(uint64_t index, MediaSpan span) { add_sample(select_black_frame(index), span); }
 
   void add_frames(const std::vector<OutputUnit>& frames, MediaSpan span) {
     if (frames.empty()) return;
@@ -214,7 +210,7 @@ class VideoPackager final : public Packager {
   const CmafMuxer& muxer_;
   State state_ = State::unknown;
   std::optional<Duration> preview_end_;
-  std::array<Bytes, 2> initial_black_frames_;
+  BlackFrameSource black_frames_;
   /// The source of the parameter sets.
   Unit keyframe_;
   PictureHistory history_;
@@ -231,6 +227,8 @@ class VideoPackager final : public Packager {
   /// The start of the current fallback span. Earlier frames have been shown already, in processed form.
   Duration first_shown_time_ = Duration::min();
   std::vector<MediaSample> samples_;
+  /// Owns the data of the black ones among them.
+  std::vector<Bytes> black_payloads_;
 };
 
 }  // namespace

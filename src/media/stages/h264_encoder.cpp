@@ -5,18 +5,14 @@
 #include <algorithm>
 #include <cmath>
 
+#include "media/h264/bit_rate.h"
+
 namespace tracksplit {
 namespace {
 
-/// The default limit: 2.8 Mbit/s for 720p at 30 frames/s.
-constexpr double default_bits_per_pixel = 0.1;
-/// Headers would take most of that limit for a tiny picture.
-constexpr double min_default_bit_rate = 100e3;
 /// 1080p at 30 frames/s: under half of what one core encodes, which leaves CPU time for catching up.
 constexpr double pixels_per_second_per_thread = 63e6;
 constexpr int max_thread_count = 16;
-/// Fewer frames get the same default bitrate, because slides need far more bits per pixel than motion does.
-constexpr int min_rated_frame_rate = 30;
 /// Rate control divides the bitrate by the frame rate, so it restarts when that changes by this factor.
 constexpr double max_frame_rate_ratio = 1.15;
 constexpr int microseconds_per_second = 1'000'000;
@@ -56,8 +52,7 @@ void H264Encoder::encode_picture(const AVFrame& picture, int frame_rate,
 }
 
 void H264Encoder::configure_encoder(AVCodecContext& encoder) const {
-  const double pixel_rate =
-      static_cast<double>(description_.size.area()) * std::max(frame_rate_, min_rated_frame_rate);
+  const double pixel_rate = h264::get_rated_pixel_rate(description_.size.area(), frame_rate_);
   encoder.width = description_.size.width;
   encoder.height = description_.size.height;
   encoder.pix_fmt = AV_PIX_FMT_YUV420P;
@@ -77,10 +72,9 @@ void H264Encoder::configure_encoder(AVCodecContext& encoder) const {
           ? options_.thread_count
           : std::min(static_cast<int>(std::ceil(pixel_rate / pixels_per_second_per_thread)),
                      max_thread_count);
-  encoder.rc_max_rate =
-      options_.max_kbps != 0
-          ? int64_t{1000} * options_.max_kbps
-          : std::llround(std::max(default_bits_per_pixel * pixel_rate, min_default_bit_rate));
+  encoder.rc_max_rate = options_.max_kbps != 0
+                            ? int64_t{1000} * options_.max_kbps
+                            : std::llround(h264::get_default_bit_rate(description_.size.area(), frame_rate_));
   encoder.rc_buffer_size = static_cast<int>(encoder.rc_max_rate * options_.rate_buffer_duration / 1s);
   set_codec_option(encoder, "preset", options_.preset.c_str());
   set_codec_option(encoder, "tune", "zerolatency");

@@ -36,6 +36,22 @@ void expect_valid_timeline(const Rendition& rendition) {
   ASSERT_EQ(rendition.get_next_part_id(), expected_start.count());
 }
 
+/// `later` has started at a later bundle.
+void expect_same_segments(const NamedRendition& later, const NamedRendition& expected) {
+  const std::deque<Rendition::Segment>& expected_segments = expected.rendition.get_segments();
+  ASSERT_GE(later.rendition.get_segments().size(), 2);
+  for (const Rendition::Segment& segment : later.rendition.get_segments()) {
+    const Rendition::Segment& expected_segment =
+        expected_segments.at(segment.number - expected_segments.front().number);
+    ASSERT_EQ(segment.header_id, expected_segment.header_id);
+    ASSERT_TRUE(std::ranges::equal(segment.parts, expected_segment.parts,
+                                   [](const auto& left, const auto& right) {
+                                     return left.id == right.id && left.content.data == right.content.data;
+                                   }))
+        << "number=" << segment.number;
+  }
+}
+
 class RenditionTest : public testing::Test {
  protected:
   struct DecodedFrame {
@@ -132,21 +148,9 @@ TEST_F(RenditionTest, SegmentsDoNotDependOnWhereAnEdgeStarted) {
 
     for (const Kind kind : {Kind::video, Kind::audio, Kind::captions}) {
       const NamedRendition expected = package_bundles(kind);
-      const std::deque<Rendition::Segment>& expected_segments = expected.rendition.get_segments();
       for (BundleIndex first_index = 1; first_index <= 600; first_index += 55) {
-        const NamedRendition later = package_bundles(kind, first_index);
-        ASSERT_GE(later.rendition.get_segments().size(), 2);
-        for (const Rendition::Segment& segment : later.rendition.get_segments()) {
-          const Rendition::Segment& expected_segment =
-              expected_segments.at(segment.number - expected_segments.front().number);
-          ASSERT_EQ(segment.header_id, expected_segment.header_id);
-          ASSERT_TRUE(std::ranges::equal(segment.parts, expected_segment.parts,
-                                         [](const auto& left, const auto& right) {
-                                           return left.id == right.id &&
-                                                  left.content.data == right.content.data;
-                                         }))
-              << keyframe_interval << " " << first_index << " " << segment.number;
-        }
+        SCOPED_TRACE(testing::Message() << keyframe_interval << " " << first_index);
+        ASSERT_NO_FATAL_FAILURE(expect_same_segments(package_bundles(kind, first_index), expected));
       }
     }
   }
@@ -259,12 +263,12 @@ TEST_F(RenditionTest, PauseAmongBFramesLeavesTheOtherFramesIntact) {
 
 TEST_F(RenditionTest, ViewerCanStartAtAStillPicture) {
   for (const size_t last_index : {60, 76}) {
-    bundles = generate_bundles(directory, 16, "-bf 3 -b_strategy 0 -g 60");
+    bundles = generate_bundles(directory, 17, "-bf 3 -b_strategy 0 -g 60");
     const std::string expected_checksum = decode_track(Kind::video)[last_index].checksum;
     for (Bundle& bundle : std::span(bundles).subspan(last_index + 1)) bundle.video.frames.clear();
     const NamedRendition named = package_bundles(Kind::video, 60);
     ASSERT_GE(named.rendition.get_segments().size(), 4);
-    const std::vector<DecodedFrame> frames = decode_file(join_parts(named.rendition, 1));
+    const std::vector<DecodedFrame> frames = decode_file(join_parts(named.rendition));
     ASSERT_GT(frames.back().time - frames.front().time, 5s);
     for (size_t index = 1; index < frames.size(); ++index) {
       const Duration duration = frames[index].time - frames[index - 1].time;
@@ -460,6 +464,54 @@ TEST_F(RenditionTest, BlackFramesBeforeLateVideoHaveItsSize) {
   }
 }
 
+TEST_F(RenditionTest, BlackFramesHaveTheSizeOfTheLastPictureOnEveryEdge) {
+  bundles = generate_bundles(directory, 24, "-bf 0 -g 60 -s 90x160");
+  withhold_video(50, 420);
+  const NamedRendition expected = package_bundles(Kind::video);
+  directory.write_file("black.mp4", join_parts(expected.rendition));
+  // The columns are the stream, three times, and the size of the picture.
+  const std::string frames =
+      directory.run_ffmpeg("-i black.mp4 -fps_mode passthrough -autoscale 0 -f framecrc -");
+  const std::regex portrait_frame(R"(\n0,( +\d+,){3} +21600,)");
+  EXPECT_EQ(std::distance(std::sregex_iterator(frames.begin(), frames.end(), portrait_frame), {}),
+            bundles.size());
+  // This edge has seen no picture before the black frames.
+  expect_same_segments(package_bundles(Kind::video, 60), expected);
+}
+
+TEST_F(RenditionTest, RotationStartsASegmentWithItsOwnHeaderOnEveryEdge) {
+  const std::vector<Bundle> landscape = generate_bundles(directory, 24, "-bf 0 -g 60");
+  const std::vector<Bundle> portrait = generate_bundles(directory, 16, "-bf 0 -g 60 -s 90x160");
+  for (size_t rotation_index = 245; rotation_index < 320; rotation_index += 9) {
+    SCOPED_TRACE(rotation_index);
+    bundles = landscape;
+    for (size_t index = rotation_index; index < bundles.size(); ++index) {
+      const Unit& source = portrait[index - rotation_index].video.frames[0].unit;
+      Unit& frame = bundles[index].video.frames[0].unit;
+      std::tie(frame.flags, frame.payload) = std::tie(source.flags, source.payload);
+    }
+    const Duration rotation_time = get_media_span(bundles[rotation_index])->start;
+    const NamedRendition expected = package_bundles(Kind::video);
+    expect_valid_timeline(expected.rendition);
+    for (const Rendition::Segment& segment : expected.rendition.get_segments()) {
+      const bool is_portrait = segment.parts.back().span.end > rotation_time + 1ms;
+      EXPECT_EQ(segment.parts[0].content.picture_size.format(), is_portrait ? "90x160" : "160x90");
+    }
+    for (BundleIndex first_index = 100; first_index < 400; first_index += 23)
+      expect_same_segments(package_bundles(Kind::video, first_index), expected);
+  }
+}
+
+TEST_F(RenditionTest, BandwidthOfASilentAndStillStartCoversTheLaterShow) {
+  bundles = generate_bundles(directory, 3, "-bf 0 -g 60 -vf scale=320:180,drawbox=c=gray:t=fill");
+  for (Bundle& bundle : bundles) bundle.audio.packets.clear();
+  std::vector<NamedRendition> renditions;
+  for (const Kind kind : {Kind::video, Kind::audio, Kind::video}) renditions.push_back(package_bundles(kind));
+  const std::string playlist = write_multivariant_playlist(ChannelId{1}, "en", renditions);
+  // With stereo audio at 128 kbit/s: 0.1 bit per pixel for the best video, and 140 kbit/s for the lowest.
+  EXPECT_THAT(playlist, testing::ContainsRegex(":BANDWIDTH=360...,.*:BANDWIDTH=321600,"));
+}
+
 TEST_F(RenditionTest, MissingAudioBecomesSilence) {
   bundles = generate_bundles(directory, 6, "-bf 0 -g 60");
   for (const size_t index : {5, 11, 12, 16}) bundles[index].audio.packets.clear();
@@ -504,6 +556,14 @@ TEST_F(RenditionTest, LateCaptionsOfOnePartShareACue) {
   const std::string cues = join_parts(package_bundles(Kind::captions).rendition);
   EXPECT_THAT(cues, testing::ContainsRegex("^[-0-9:.> ]+\nfirst\nsecond, completed\n\n"));
   EXPECT_THAT(cues, testing::ContainsRegex("[0-9]\nthird\n\n$"));
+}
+
+TEST_F(RenditionTest, BlankCaptionEndsTheCue) {
+  bundles = generate_bundles(directory, 4, "-bf 0 -g 60");
+  add_caption(3, 100ms, "29 dollars");
+  add_caption(12, 400ms, " ");
+  EXPECT_THAT(join_parts(package_bundles(Kind::captions).rendition),
+              testing::EndsWith(" --> 00:00:10.400\n29 dollars\n\n"));
 }
 
 TEST_F(RenditionTest, CaptionFallbackIsMarked) {
