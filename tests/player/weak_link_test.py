@@ -82,8 +82,8 @@ class HlsWeakLinkTest(SyncFixture):
         freeze_s = measure_freeze_at_language_changes(self)
         # Playback must continue afterwards, even if the known issue shows.
         wait_for_page(self.browser, "player.state == 'live' && probe.records.pictures.length > 30")
-        if freeze_s >= MAX_FREEZE_S:
-            self.skipTest(f"known issue: freeze_s={freeze_s:.1f} reaches MAX_FREEZE_S={MAX_FREEZE_S}")
+        self.assertGreaterEqual(freeze_s, MAX_FREEZE_S, "the known issue has not shown")
+        self.skipTest(f"known issue: freeze_s={freeze_s:.1f} reaches MAX_FREEZE_S={MAX_FREEZE_S}")
 
 
 if __name__ == "__main__":
