@@ -44,8 +44,8 @@ their own order: X25519, P-256, P-384.
 | X25519, RSA-2048 certificate | 709 µs | 683 µs |
 
 What remains: TLS halves an edge's viewers per core and adds about 75 KB for each viewer, because each viewer needs
-its own ciphertext where plaintext shares one buffer. Handshakes still run on the event loop, so a surge of joins
-delays the viewers who are already watching.
+its own ciphertext where plaintext shares one buffer. [Handshakes](tls-handshakes.md) and [records](tls-records.md) were
+redesigned later.
 
 Repeated with `scenarios/tls_cost.toml` on 18 reserved cores, as plain / TLS: 26.5 / 20.5, 25.5 / 19.4 and 23.2 / 18.5
 channels per core; 2,496 / 1,260, 2,460 / 1,273 and 2,362 / 1,265 viewers per core; join p99 15 / 42, 28 / 44 and
