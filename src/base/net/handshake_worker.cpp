@@ -101,6 +101,10 @@ void HandshakeWorker::advance_handshake(Position entry) {
     if (!receive_plaintext(socket, tls.get(), input)) failure_reason = close_reason;
   } catch (const TlsError& error) {
     failure_reason = error.what();
+    // The owner of an accepted connection never learns of it.
+    if (handshake.dialed_address_.empty() && failure_log_budget_.take_token(read_monotonic_clock()))
+      spdlog::info("refused a TLS handshake: address={} reason={:?}", get_remote_address(socket),
+                   failure_reason);
   }
   // After a failure, this sends the alert. An established session may have input that is still useful.
   const bool is_established = failure_reason.empty() && tls->is_established();
@@ -129,8 +133,7 @@ void HandshakeWorker::move_entry(Position entry, EntryList& list) {
 void HandshakeWorker::refuse_handshake(Position entry) {
   ++counts_.refused_count;
   finish_handshake(entry, refusal_reason);
-  if (read_monotonic_clock() < next_warning_time_) return;
-  next_warning_time_ = read_monotonic_clock() + 10s;
+  if (!refusal_log_budget_.take_token(read_monotonic_clock())) return;
   spdlog::warn("refusing TLS handshakes: queued_count={} idle_count={}", queued_entries_.size(),
                idle_entries_.size());
 }

@@ -3,6 +3,7 @@
 #include <list>
 #include <thread>
 
+#include "base/core/retry_policy.h"
 #include "base/net/handshake_pool.h"
 #include "base/net/poller.h"
 #include "base/net/task_queue.h"
@@ -61,7 +62,8 @@ class HandshakeWorker {
   /// Those that wait for this thread: for their first step as a server, and for any other step.
   EntryList queued_entries_;
   EntryList urgent_entries_;
-  Instant next_warning_time_;
+  RetryBudget refusal_log_budget_{1, 10s};
+  RetryBudget failure_log_budget_{4, 10s};
   std::jthread thread_;
 };
 

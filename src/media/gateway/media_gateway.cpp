@@ -146,7 +146,12 @@ class MediaGateway::Impl {
                        const TlsContext* tls) {
     if (address.empty()) return;
     listener.emplace(loop_, loop_.get_poller(), address, [this, tls](UniqueDescriptor socket) {
-      if (can_accept()) rtmp_connections_.emplace_back(context_, std::move(socket), tls);
+      // The task runs on loop_, which stops before any other member is destroyed.
+      const auto add_connection = [this](AcceptedSocket accepted) {
+        if (can_accept()) rtmp_connections_.emplace_back(context_, std::move(accepted));
+      };
+      tls == nullptr ? add_connection({std::move(socket)})
+                     : loop_.accept_tls(std::move(socket), *tls, add_connection);
     });
   }
 

@@ -3,7 +3,6 @@
 #include <openssl/ssl.h>
 
 #include "base/core/timing.h"
-#include "base/net/accepted_socket.h"
 #include "media/gateway/stream_name.h"
 
 namespace tracksplit {
@@ -24,10 +23,11 @@ std::shared_ptr<const TlsContext> make_rtmps_context(const TlsFiles& files) {
   return context;
 }
 
-RtmpConnection::RtmpConnection(GatewayContext& context, UniqueDescriptor socket, const TlsContext* tls)
-    : EncoderConnection(context, get_remote_address(socket.get())),
+RtmpConnection::RtmpConnection(GatewayContext& context, AcceptedSocket accepted)
+    : EncoderConnection(context, get_remote_address(accepted.socket.get())),
       poller_(context.loop.get_poller()),
-      socket_(std::move(socket)),
+      socket_(std::move(accepted.socket)),
+      tls_(std::move(accepted.tls)),
       slices_([this](MediaFrame frame) {
         if (frame.follows_loss) {
           report_loss(
@@ -45,8 +45,9 @@ RtmpConnection::RtmpConnection(GatewayContext& context, UniqueDescriptor socket,
                       slices_.finish_stream(false);
                       end_stream();
                     }}) {
-  if (tls != nullptr) tls_.emplace(*tls, "");
+  if (tls_ != nullptr) apply_close_notify(socket_.get(), *tls_);
   poller_.add(socket_.get(), EPOLLIN, [this](uint32_t) { read_input(); });
+  if (!accepted.input.empty()) handle_plaintext(accepted.input);
 }
 
 RtmpConnection::~RtmpConnection() {
@@ -80,16 +81,22 @@ void RtmpConnection::read_input() {
   try {
     const ByteSpan input = ByteSpan(buffer).first(size);
     std::array<uint8_t, read_size + TlsSession::max_record_size> plaintext;
-    session_.add_input(
+    handle_plaintext(
         tls_ ? ByteSpan(plaintext.data(), decrypt_socket_input(socket_.get(), *tls_, input, plaintext))
              : input);
-    if (session_.take_truncation()) report_loss("sends truncated FLV tags, which are dropped");
-  } catch (const MediaError& error) {
-    refuse_stream(error.what());
   } catch (const TlsError& error) {
     refuse_stream(error.what());
     flush_output();
     close_socket();
+  }
+}
+
+void RtmpConnection::handle_plaintext(ByteSpan input) {
+  try {
+    session_.add_input(input);
+    if (session_.take_truncation()) report_loss("sends truncated FLV tags, which are dropped");
+  } catch (const MediaError& error) {
+    refuse_stream(error.what());
   }
   flush_output();
 }
@@ -99,9 +106,8 @@ void RtmpConnection::flush_output() {
   const std::string replies = session_.take_output();
   output_.append(replies.data(), replies.size());
   if (!socket_.is_open()) return;
-  if (tls_) tls_->encrypt(output_, max_output_size);
-  ByteQueue& queue = tls_ ? tls_->get_output() : output_;
-  if (send_queue(socket_.get(), queue) != 0 || output_.size() > max_output_size) close_socket();
+  if (send_plaintext(socket_.get(), tls_.get(), output_) != 0 || output_.size() > max_output_size)
+    close_socket();
 }
 
 void RtmpConnection::close_socket() {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/net/accepted_socket.h"
 #include "base/net/poller.h"
-#include "base/net/tls.h"
 #include "media/gateway/encoder_connection.h"
 #include "media/gateway/rtmp_session.h"
 #include "media/gateway/slice_assembler.h"
@@ -14,8 +14,7 @@ std::shared_ptr<const TlsContext> make_rtmps_context(const TlsFiles& files);
 /// Runs an RtmpSession on a TCP socket.
 class RtmpConnection final : public EncoderConnection {
  public:
-  /// A null `tls` is plaintext.
-  RtmpConnection(GatewayContext& context, UniqueDescriptor socket, const TlsContext* tls);
+  RtmpConnection(GatewayContext& context, AcceptedSocket accepted);
   ~RtmpConnection() override;
 
   void handle_tick() override;
@@ -26,12 +25,13 @@ class RtmpConnection final : public EncoderConnection {
   void announce_start() override;
   void send_warning(const std::string& text) override { session_.send_warning(text); }
   void read_input();
+  void handle_plaintext(ByteSpan input);
   void flush_output();
   void close_socket();
 
   Poller& poller_;
   UniqueDescriptor socket_;
-  std::optional<TlsSession> tls_;
+  std::unique_ptr<TlsSession> tls_;
   SliceAssembler slices_;
   RtmpSession session_;
   ByteQueue output_;

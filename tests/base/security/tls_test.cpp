@@ -106,6 +106,39 @@ TEST_F(TlsTest, HandshakeThreadsPassOnTheInputThatFollowsTheHandshake) {
   EXPECT_TRUE(result.received_by_client == messages);
 }
 
+TEST_F(TlsTest, ConnectionsThatAreAbandonedInAnyPhaseDoNotAffectTheOthers) {
+  constexpr size_t connection_count = 200;
+  EventLoop server_loop({.client_port_tls = std::make_shared<TlsContext>(TlsUsage::server, files_, 4)});
+  std::vector<std::unique_ptr<Connection>> accepted;
+  const auto listener = server_loop.listen_for_clients(
+      "127.0.0.1:0", [&](auto connection) { accepted.emplace_back(std::move(connection))->send(Text{}); });
+  EventLoop loop({.tls = make_context(TlsUsage::client, files_)});
+  std::vector<std::unique_ptr<Connection>> kept;
+  std::vector<std::unique_ptr<Connection>> abandoned;
+  size_t served_count = 0;
+  while (kept.size() < connection_count) {
+    abandoned.push_back(loop.connect(listener->get_address()));
+    kept.emplace_back(loop.connect(listener->get_address()))
+        ->set_handlers({.on_frame =
+                            [&](const Frame&) {
+                              if (++served_count == connection_count) loop.stop();
+                            },
+                        .on_close =
+                            [&](const std::string& reason) {
+                              ADD_FAILURE() << reason;
+                              loop.stop();
+                            }});
+  }
+  const PeriodicTimer timer(loop, 500us, [&] {
+    if (!abandoned.empty()) abandoned.pop_back();
+  });
+  std::thread server_thread([&] { server_loop.run(); });
+  loop.run();
+  server_loop.stop();
+  server_thread.join();
+  EXPECT_EQ(served_count, connection_count);
+}
+
 // The client sends no FIN until it has received the server's close_notify.
 TEST_F(TlsTest, CloseNotifyClosesTheConnectionAfterItsInputAndIsAnswered) {
   const auto client_context = make_context(TlsUsage::client, {.authority = files_.authority});
