@@ -211,8 +211,11 @@ def print_hops(machines: list[Record]) -> None:
         "The machines in most of those worst hops:",
     )
     for index, count in machine_counts.most_common(5):
-        steal_s = machines_by_index[index]["rates"]["machine"]["steal_s"]
-        print(f"- machine {index}: {count} frames, {steal_s:.2f} cores stolen")
+        rates = machines_by_index[index]["rates"]["machine"]
+        print(
+            f"- machine {index}: {count} frames; {rates['steal_s']:.2f} cores stolen,",
+            f"{rates['segment_count']:,.0f} TCP segments sent a second",
+        )
     errors_ms = (point[2] / 1000 for machine in machines for point in machine["clock"])
     print(f"\nBounds on the clocks' error, half / 90% / all: {format_quantiles(errors_ms, precision=1)} ms\n")
 
@@ -262,6 +265,7 @@ def print_usage(machines: list[Record]) -> None:
             "Waiting for the disk",
             "Stolen cores",
             "Longest pause, ms",
+            "TCP segments sent a second",
             "Connections opened a second",
         ),
         [
@@ -286,8 +290,9 @@ def print_usage(machines: list[Record]) -> None:
                 format_quantiles(
                     max((pause[1] / 1000 for pause in machine["pauses"]), default=0) for machine in group
                 ),
-                format_quantiles(
-                    (machine["rates"]["machine"]["connect_count"] for machine in group), precision=1
+                *(
+                    format_quantiles(machine["rates"]["machine"][key] for machine in group)
+                    for key in ("segment_count", "connect_count")
                 ),
             )
             for kind, group in machines_by_kind.items()
