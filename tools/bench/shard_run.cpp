@@ -135,7 +135,8 @@ class ShardRun {
       if (node.at("state") != "up") continue;
       if (role == "ingest") listed.ingests.push_back(node.at("client_address"));
       if (role == "edge") listed.edges.push_back(node.at("client_address"));
-      if (!node.value("http_address", "").empty()) listed.http_edges.push_back(node.at("http_address"));
+      if (role == "edge" && !node.value("http_address", "").empty())
+        listed.http_edges.push_back(node.at("http_address"));
     }
     update_shortage();
     for (const auto list : {&Endpoints::ingests, &Endpoints::edges, &Endpoints::http_edges}) {

@@ -3,6 +3,8 @@
 const MAX_VIDEO_BPS = 2_500_000;
 // The browser's default of 300 kbit/s would delay the first 720p keyframe by a second.
 const START_KBPS = 1200;
+// Chromium otherwise scales down to 360p before it has measured the link, and is slow to scale up again.
+const FULL_SIZE_START_MS = 2000;
 
 /**
  * @typedef {object} SessionStatistics
@@ -56,6 +58,7 @@ export class WhipSession {
     const { sdp = '' } = await connection.createOffer();
     await connection.setLocalDescription({ type: 'offer', sdp: addAudioNack(sdp) })
       .catch(() => connection.setLocalDescription());
+    await this.#setDegradation('maintain-resolution');
     const response = await this.#sendRequest(this.url, {
       method: 'POST',
       headers: { 'Content-Type': 'application/sdp', ...(token && { Authorization: `Bearer ${token}` }) },
@@ -66,6 +69,7 @@ export class WhipSession {
     this.#resourceUrl = new URL(response.headers.get('Location') ?? '', response.url);
     await Promise.all([connection.setRemoteDescription({ type: 'answer', sdp: addStartBitrate(text) }),
       this.#waitUntilConnected()]);
+    setTimeout(() => this.#setDegradation('maintain-framerate'), FULL_SIZE_START_MS);
   }
 
   /** The ingest has answered the offer. */
@@ -122,6 +126,12 @@ export class WhipSession {
     const links = [...(response.headers.get('Link') ?? '').matchAll(/<([^>]*)>; rel="alternate"/g)];
     this.#onAlternates(links.map(([, target]) => new URL(target + this.url.search, url)));
     return response;
+  }
+
+  /** A browser that lacks this setting keeps its default. @param {RTCDegradationPreference} degradationPreference */
+  async #setDegradation(degradationPreference) {
+    const sender = this.#connection.getSenders().find(({ track }) => track?.kind === 'video');
+    await sender?.setParameters({ ...sender.getParameters(), degradationPreference }).catch(() => {});
   }
 
   #waitUntilConnected() {

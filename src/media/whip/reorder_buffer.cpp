@@ -10,7 +10,9 @@ void ReorderBuffer::add_packet(RtpPacket packet, Instant now) {
     has_gap_ = true;
     index = 0;
   }
-  if (index < 0) return;
+  if (index < 0 && (has_output_ || std::ssize(slots_) - index > max_packet_count)) return;
+  // The first packets of the stream have overtaken each other.
+  for (; index < 0; ++index, --*first_sequence_) slots_.push_front({.time = now, .request_time = now});
   if (index >= std::ssize(slots_)) slots_.resize(index + 1, {.time = now, .request_time = now});
   if (!slots_[index].packet) slots_[index].packet = std::move(packet);
 }
@@ -22,6 +24,7 @@ std::optional<OrderedPacket> ReorderBuffer::take_packet(Instant now) {
     has_gap_ = true;
   }
   if (slots_.empty()) return std::nullopt;
+  has_output_ = true;
   OrderedPacket ordered{std::move(*slots_.front().packet), slots_.front().time,
                         std::exchange(has_gap_, false)};
   slots_.pop_front();

@@ -46,6 +46,7 @@ class ReorderBuffer {
   /// The last slot has a packet.
   std::deque<Slot> slots_;
   bool has_gap_ = true;
+  bool has_output_ = false;
 };
 
 }  // namespace tracksplit::whip

@@ -66,11 +66,14 @@ void WhipConnection::announce_start() {
 }
 
 void WhipConnection::disconnect_encoder(const std::string& reason) {
-  if (!respond_to_offer_) return transport_.send_close();
+  respond_to_offer_ ? refuse_offer(reason) : transport_.send_close();
+}
+
+void WhipConnection::refuse_offer(const std::string& reason) {
   const MediaPublisher& publisher = *get_publisher();
+  const bool is_unauthorized = publisher.classify_refusal() == RefusalCause::unauthorized;
   const Error error = publisher.get_cluster_error().value_or(
-      Error{.code = publisher.classify_refusal() == RefusalCause::unauthorized ? ErrorCode::unauthorized
-                                                                               : ErrorCode::unavailable});
+      Error{.code = is_unauthorized ? ErrorCode::unauthorized : ErrorCode::unavailable});
   std::exchange(respond_to_offer_,
                 nullptr)(make_refusal(choose_status(error.code), reason, error.retry_after));
 }
@@ -114,6 +117,8 @@ void WhipConnection::handle_tick() {
   const Instant now = context_.loop.now();
   run_or_refuse([&] {
     if (transport_.is_consent_expired(now)) return interrupt_stream();
+    if (respond_to_offer_ && get_publisher()->get_refusal())
+      return refuse_offer(*get_publisher()->get_refusal());
     if (!transport_.is_connected() && now >= setup_deadline_) return abort_stream(describe_setup_timeout());
     transport_.handle_tick();
     if (transport_.is_connected()) receiver_.handle_tick(now);

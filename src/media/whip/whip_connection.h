@@ -43,6 +43,7 @@ class WhipConnection final : public EncoderConnection {
  private:
   void announce_start() override;
   void disconnect_encoder(const std::string& reason) override;
+  void refuse_offer(const std::string& reason);
   HttpResponse make_description_response(unsigned status, const char* content_type,
                                          const std::string& text) const;
   std::string describe_setup_timeout() const;

@@ -112,9 +112,9 @@ class WhipServer final : public EncoderServer {
     if (!absl::StartsWithIgnoreCase(std::string(request.get_header("Content-Type")), "application/sdp"))
       return make_refusal(415, "expected Content-Type: application/sdp");
     Offer offer = parse_offer(request.body);
-    if (std::optional<HttpResponse> refusal = check_capacity(offer)) {
-      spdlog::warn("refused encoder: channel={:?} cause={:?}", channel, refusal->body[0].as_text());
-      return refusal;
+    if (const std::optional<Error> refusal = check_capacity(offer)) {
+      spdlog::warn("refused encoder: channel={:?} cause={:?}", channel, refusal->message);
+      return make_refusal(503, refusal->message, refusal->retry_after);
     }
 
     const std::string session_id = generate_secret(session_id_size);
@@ -146,18 +146,15 @@ class WhipServer final : public EncoderServer {
     return std::nullopt;
   }
 
-  std::optional<HttpResponse> check_capacity(const Offer& offer) const {
-    if (is_draining_) return make_refusal(503, "this ingest is draining");
-    if (connections_.size() >= context_.options.max_connection_count)
-      return make_refusal(503, fmt::format("this ingest is at max_connection_count={}",
-                                           context_.options.max_connection_count));
+  std::optional<Error> check_capacity(const Offer& offer) const {
+    if (is_draining_) return Error{.message = "this ingest is draining"};
+    if (const uint32_t limit = context_.options.max_connection_count; connections_.size() >= limit)
+      return Error{.message = fmt::format("this ingest is at max_connection_count={}", limit)};
     const double cores = estimate_conversion_cores(offer);
     if (context_.converters.has_capacity(cores)) return std::nullopt;
-    return make_refusal(503,
-                        fmt::format("this ingest has no capacity to convert the offer's codecs, which need "
-                                    "{:.2f} of its --conversion-cores",
-                                    cores),
-                        conversion_retry_delay);
+    return Error{.message = fmt::format(
+                     "this ingest lacks the {:.2f} --conversion-cores that the offer's codecs need", cores),
+                 .retry_after = conversion_retry_delay};
   }
 
   HttpResponse handle_session_request(const HttpRequest& request) {

@@ -1,9 +1,9 @@
-add_component_test(whip tracksplit_whip)
+add_component_test(whip tracksplit_whip tracksplit_test_clip)
 
 # Debian's ffmpeg has no WHIP muxer: micromamba create -p DIRECTORY -c conda-forge 'ffmpeg>=8'
 set(TRACKSPLIT_WHIP_FFMPEG "" CACHE FILEPATH "ffmpeg 8 or later, which enables further tests of WHIP")
 set(names brief_show killed_ingest killed_distant_ingest frozen_ingest drained_ingest changed_address refusal
-          long_page_show page_with_loss vp8)
+          token_over_https ice_restart slow_link long_page_show page_with_loss vp8)
 if(TRACKSPLIT_WHIP_FFMPEG)
   list(APPEND names long_ffmpeg_show ffmpeg_as_dtls_client ffmpeg_with_loss)
 endif()
