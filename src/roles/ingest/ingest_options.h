@@ -18,6 +18,8 @@ struct IngestOptions {
   NodeOptions node;
   /// "host:port" for publishers; port 0 picks a free one.
   std::string client_listen_address = "127.0.0.1:0";
+  /// The advertised "host:port" at which the gateway accepts WHIP, or empty.
+  std::string whip_address;
   /// Further connections are refused with `unavailable`.
   uint32_t max_connection_count = 4096;
   /// How long a channel may lack a leader, although most of its mergers run, before it moves to a new
