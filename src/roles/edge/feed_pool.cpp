@@ -121,7 +121,10 @@ FeedPool::Statistics FeedPool::get_statistics() const {
 bool FeedPool::handle_frame(Link& link, const Frame& frame) {
   const auto handle_message = [&]<class Message>(const Message& message) {
     Route* route = find_route(link, message.stream);
-    if (route == nullptr) return;
+    if (route == nullptr) {
+      if constexpr (std::is_same_v<Message, EncodedVideoPart>) handle_probe_part(link, message.stream);
+      return;
+    }
     if constexpr (std::is_same_v<Message, CloseStream>) {
       handle_close(*route, message.error);
     } else if constexpr (std::is_same_v<Message, OutputCaughtUp>) {
@@ -148,8 +151,7 @@ void FeedPool::handle_link_up(Link& link) {
   if (link.get_peer_role() != Role::edge) return leaders_.handle_link_up(link);
   for (const auto& [key, route] : routes_) {
     if (route->relay == link.get_peer()) open_subscription(*route, link);
-    if (route->awaited_relay == link.get_peer() && route->feed->get_cache() == nullptr)
-      follow_relay(*route, link);
+    if (route->awaited_relay == link.get_peer()) move_to_relay(*route, link);
   }
 }
 
@@ -218,6 +220,18 @@ void FeedPool::follow_relay(Route& route, Link& link) {
   open_subscription(route, link);
 }
 
+void FeedPool::move_to_relay(Route& route, Link& link) {
+  const BundleCache* cache = route.feed->get_cache();
+  if (cache == nullptr) return follow_relay(route, link);
+  route.probe.open(links_, link, {route.feed->get_channel(), ++last_serial_}, cache->get_video_end());
+}
+
+void FeedPool::handle_probe_part(Link& link, const StreamKey& stream) {
+  for (const auto& [key, route] : get_routes(stream.channel)) {
+    if (route->probe.has_stream(link, stream)) follow_relay(*route, link);
+  }
+}
+
 void FeedPool::bypass_relay(Route& route) {
   ++counters_.relay_failure_count;
   route.next_relay_check_time = runtime_.get_observed_time() + links_.get_timing().get_operation_timeout();
@@ -225,6 +239,7 @@ void FeedPool::bypass_relay(Route& route) {
 }
 
 void FeedPool::stop_following(Route& route) {
+  route.probe.close(links_);
   close_subscription(route);
   if (std::exchange(route.is_tracking_leader, false)) leaders_.untrack_channel(route.feed->get_channel());
   route.relay = route.awaited_relay = NodeId::none;
@@ -382,8 +397,7 @@ void FeedPool::maintain_relay(Route& route) {
   if (parent == nullptr) {
     if (route.relay != NodeId::none) follow_leader(route);
   } else if (parent->id != route.relay) {
-    // The current source is kept until the parent is known to be reachable.
-    if (Link& link = dial_relay(*parent); link.is_up() && !link.is_suspected()) follow_relay(route, link);
+    if (Link& link = dial_relay(*parent); link.is_up() && !link.is_suspected()) move_to_relay(route, link);
   }
 }
 

@@ -6,6 +6,7 @@
 #include "adapters/directory/leader_tracker.h"
 #include "roles/edge/edge_topology.h"
 #include "roles/edge/feed.h"
+#include "roles/edge/relay_probe.h"
 
 namespace tracksplit {
 
@@ -60,6 +61,7 @@ class FeedPool {
     NodeId relay = NodeId::none;
     /// The parent of a new feed, while its link is connecting and the feed tries the leader too.
     NodeId awaited_relay = NodeId::none;
+    RelayProbe probe;
     bool is_tracking_leader = false;
     /// The open subscription, if `link` is set.
     LinkId link = LinkId::none;
@@ -97,6 +99,9 @@ class FeedPool {
 
   void follow_leader(Route& route);
   void follow_relay(Route& route, Link& link);
+  /// Follows the relay once that has the feed's next bundle.
+  void move_to_relay(Route& route, Link& link);
+  void handle_probe_part(Link& link, const StreamKey& stream);
   void bypass_relay(Route& route);
   void stop_following(Route& route);
   Link& dial_relay(const NodeEntry& relay);

@@ -151,6 +151,19 @@ TEST_P(RelayTreeTest, TreeIsRebuiltWithoutADeadRoot) {
   expect_all_live(200ms);
 }
 
+TEST_P(RelayTreeTest, FeedKeepsItsSourceUntilANewParentHasCaughtUp) {
+  add_viewers(20);
+  channel.disk_read_time = 1s;
+  // Each group gives the feeds parents that do not carry the channel yet.
+  for (size_t group_size = edge_count; group_size <= 4 * edge_count; group_size *= 2) {
+    for (size_t count = 0; count < group_size; ++count) add_edge({.relay_fanout = 3});
+    simulation.run_for(5s);
+  }
+  simulation.run_for(10s);
+  EXPECT_EQ(count_merger_subscriptions(), 1);
+  expect_all_live(50ms);
+}
+
 TEST_P(RelayTreeTest, ChildrenBypassARootThatIsCutOffFromTheMergers) {
   add_viewers(100);
   const EdgeNode& root = find_root();
