@@ -13,6 +13,13 @@ constexpr Duration saturation_lag = 20ms;
 /// On a shared core, work takes longer than its CPU time. The bound keeps the late wake-ups of an idle loop
 /// from counting as work.
 constexpr double max_slowdown = 2.5;
+/// So many resumptions in one sample mean that another edge has failed. Above this load, the remaining time
+/// would make their handshakes last for over a second.
+constexpr size_t min_surge_count = 8;
+constexpr double min_surge_load = 0.35;
+/// A stall matters if its backlog is this much work for a full edge.
+constexpr Duration min_backlog_time = 100ms;
+constexpr Duration max_catch_up_time = 2s;
 constexpr StreamRate typical_rate{.bytes_per_second = 2.5e6 / 8, .frame_interval = 33ms};
 /// With fewer, the first keyframe would dominate the rate.
 constexpr BundleIndex min_measured_bundle_count = 16;
@@ -23,7 +30,7 @@ double estimate_demand(const Audience& audience, Duration write_interval) {
 
 }  // namespace
 
-EdgeLoad::EdgeLoad(Runtime& runtime, const FeedPool& feeds, const WriteGroupPool& write_groups,
+EdgeLoad::EdgeLoad(Runtime& runtime, const FeedPool& feeds, WriteGroupPool& write_groups,
                    const EdgeOptions& options)
     : runtime_(runtime),
       feeds_(feeds),
@@ -33,16 +40,19 @@ EdgeLoad::EdgeLoad(Runtime& runtime, const FeedPool& feeds, const WriteGroupPool
       sample_time_(runtime.now()),
       cpu_times_(options.read_cpu_times ? options.read_cpu_times() : CpuTimes{}),
       lag_measurement_time_(runtime.now()),
+      catch_up_time_(runtime.now()),
       sample_timer_(runtime, EdgeCapacity::sampling_interval, [this] { sample_cpu_time(); }),
       lag_timer_(runtime, lag_measurement_interval, [this] { measure_loop_lag(); }) {}
 
-void EdgeLoad::add_viewer(const std::string& channel_name, ChannelId incarnation) {
+void EdgeLoad::add_viewer(const std::string& channel_name, ChannelId incarnation, bool is_resuming) {
   Audience& audience = audiences_.try_emplace(channel_name, Audience{.rate = typical_rate}).first->second;
   audience.incarnation = incarnation;
   update_rate(audience);
   ++audience.viewer_count;
   ++viewer_count_;
   coalesced_demand_ += estimate_viewer_cost(audience.rate, get_max_write_interval());
+  if (is_resuming && ++resumed_count_ >= min_surge_count && predict_load() > min_surge_load)
+    write_groups_.maximize_write_interval();
 }
 
 void EdgeLoad::remove_viewer(const std::string& channel_name) {
@@ -79,6 +89,16 @@ Duration EdgeLoad::get_max_write_interval() const {
   return std::max(options_.write_interval, options_.max_adaptive_write_interval);
 }
 
+// The input that follows a stall precedes the timer that would notice it.
+Instant EdgeLoad::predict_catch_up_time() const {
+  const Duration stall = runtime_.now() - lag_measurement_time_ - lag_measurement_interval;
+  if (stall < min_backlog_time) return catch_up_time_;
+  const auto backlog_time = std::chrono::round<Duration>(stall * predict_load());
+  if (backlog_time < min_backlog_time) return catch_up_time_;
+  // Live output goes on meanwhile.
+  return std::max(catch_up_time_, runtime_.now() + std::min(2 * backlog_time, max_catch_up_time));
+}
+
 void EdgeLoad::update_rate(Audience& audience) {
   coalesced_demand_ -= estimate_demand(audience, get_max_write_interval());
   audience.rate = measure_rate(audience.incarnation).value_or(audience.rate);
@@ -86,6 +106,7 @@ void EdgeLoad::update_rate(Audience& audience) {
 }
 
 void EdgeLoad::sample_cpu_time() {
+  resumed_count_ = 0;
   const Duration write_interval = write_groups_.get_write_interval();
   const double previous_demand = std::exchange(demand_, 0);
   for (auto& [name, audience] : audiences_) {
@@ -112,6 +133,7 @@ void EdgeLoad::sample_cpu_time() {
 }
 
 void EdgeLoad::measure_loop_lag() {
+  catch_up_time_ = predict_catch_up_time();
   const Duration elapsed = runtime_.now() - std::exchange(lag_measurement_time_, runtime_.now());
   loop_lag_ += (std::min(elapsed - lag_measurement_interval, max_lag_sample) - loop_lag_) / 8;
 }

@@ -18,10 +18,9 @@ struct Audience {
 /// Counts an edge's viewers, and measures what they cost.
 class EdgeLoad {
  public:
-  EdgeLoad(Runtime& runtime, const FeedPool& feeds, const WriteGroupPool& write_groups,
-           const EdgeOptions& options);
+  EdgeLoad(Runtime& runtime, const FeedPool& feeds, WriteGroupPool& write_groups, const EdgeOptions& options);
 
-  void add_viewer(const std::string& channel_name, ChannelId incarnation);
+  void add_viewer(const std::string& channel_name, ChannelId incarnation, bool is_resuming);
   void remove_viewer(const std::string& channel_name);
 
   size_t get_viewer_count() const { return viewer_count_; }
@@ -30,6 +29,9 @@ class EdgeLoad {
   /// set.
   double predict_load(std::optional<ChannelId> incarnation = std::nullopt) const;
   bool is_saturated() const { return capacity_.is_saturated(); }
+  /// The viewers still wait for the backlog of a stall. Many of them have hedged meanwhile, and serving those
+  /// requests too would cause the next stall.
+  bool is_catching_up() const { return runtime_.now() < predict_catch_up_time(); }
   /// How late timers run, smoothed.
   Duration get_loop_lag() const { return loop_lag_; }
 
@@ -37,13 +39,14 @@ class EdgeLoad {
   /// Returns nothing while the edge has too little of the stream.
   std::optional<StreamRate> measure_rate(ChannelId incarnation) const;
   Duration get_max_write_interval() const;
+  Instant predict_catch_up_time() const;
   void update_rate(Audience& audience);
   void sample_cpu_time();
   void measure_loop_lag();
 
   Runtime& runtime_;
   const FeedPool& feeds_;
-  const WriteGroupPool& write_groups_;
+  WriteGroupPool& write_groups_;
   const EdgeOptions& options_;
   EdgeCapacity capacity_;
   std::map<std::string, Audience> audiences_;
@@ -55,9 +58,12 @@ class EdgeLoad {
   Instant sample_time_;
   CpuTimes cpu_times_;
   double demand_ = 0;
+  /// Since the last sample.
+  size_t resumed_count_ = 0;
 
   Duration loop_lag_{};
   Instant lag_measurement_time_;
+  Instant catch_up_time_;
   PeriodicTimer sample_timer_;
   PeriodicTimer lag_timer_;
 };

@@ -57,7 +57,7 @@ std::optional<Error> ViewerAdmission::admit_viewer(const WatchRequest& request, 
           .code = ErrorCode::unavailable, .message = "another edge serves this channel", .redirect = address};
   }
   if (limit) return refuse_for_capacity(request, protocol, *limit);
-  load_.add_viewer(request.channel, channel);
+  load_.add_viewer(request.channel, channel, request.cursor.has_value());
   return std::nullopt;
 }
 
@@ -70,6 +70,7 @@ std::optional<std::string> ViewerAdmission::find_exceeded_limit(const WatchReque
   const double max_load = is_resuming ? 1 : EdgeCapacity::get_admission_limit(topology_.count_edges());
   if (const double load = load_.predict_load(channel); load > max_load)
     return fmt::format("processor time: load={:.2f} exceeds max_load={:.2f}", load, max_load);
+  if (load_.is_catching_up()) return "processor time: its viewers are catching up";
   if (load_.get_loop_lag() > (is_resuming ? 2 : 1) * max_loop_lag || (!is_resuming && load_.is_saturated()))
     return fmt::format("processor time: loop_lag_ms={}", load_.get_loop_lag() / 1ms);
   return std::nullopt;

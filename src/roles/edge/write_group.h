@@ -74,6 +74,7 @@ class WriteGroupPool {
                          ViewerProtocol protocol, bool is_adaptive);
 
   Duration get_write_interval() const { return controller_.get_interval(); }
+  void maximize_write_interval() { controller_.maximize_interval(); }
   uint64_t get_sent_bundle_count() const { return sent_bundle_count_; }
   uint64_t get_write_count() const { return write_count_; }
 

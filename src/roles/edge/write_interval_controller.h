@@ -11,6 +11,8 @@ class WriteIntervalController {
   WriteIntervalController(Runtime& runtime, const EdgeOptions& options);
 
   Duration get_interval() const { return interval_; }
+  /// Frees processor time at once, instead of when the loop is late.
+  void maximize_interval() { change_interval(options_.max_adaptive_write_interval); }
 
  private:
   void adjust_interval();

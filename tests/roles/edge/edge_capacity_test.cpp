@@ -70,6 +70,19 @@ TEST_F(EdgeCapacityTest, FullEdgesHaveAReserveForTheViewersOfAFailedOne) {
   EXPECT_GE(count_served_viewers(1s), viewer_count);
 }
 
+TEST_F(EdgeCapacityTest, BusyEdgeRefusesTheHedgesThatItsOwnStallHasCaused) {
+  add_edges(1);
+  add_viewers(200);
+  const EdgeNode& edge = edges.front();
+  const uint64_t admitted_count = edge.get_metric("/counters/admitted_viewer_count");
+  edge.host->pause();
+  simulation.run_for(600ms);
+  edge.host->resume();
+  simulation.run_for(2s);
+  EXPECT_EQ(edge.get_metric("/counters/admitted_viewer_count"), admitted_count);
+  EXPECT_EQ(count_served_viewers(1s), 200);
+}
+
 TEST_F(EdgeCapacityTest, RefusedViewersGetTheCapacityThatOthersRelease) {
   add_edges(1);
   add_viewers(350);
