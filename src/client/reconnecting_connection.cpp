@@ -7,10 +7,11 @@
 namespace tracksplit {
 namespace {
 
-constexpr Duration max_suspicion_timeout = 5 * max_edge_silence;
 /// A publisher cannot hedge before its acceptance, so only a short timeout takes it past a silent ingest.
-constexpr RetryOptions publisher_retry_options{.min_attempt_timeout = max_suspicion_timeout,
-                                               .max_attempt_timeout = 8 * max_suspicion_timeout};
+constexpr RetryOptions publisher_retry_options{.min_attempt_timeout = 400ms, .max_attempt_timeout = 3200ms};
+constexpr Duration viewer_answer_timeout = 200ms;
+/// Covers two retransmission timeouts. A hedge would only add to the load of a link with such silences.
+constexpr Duration max_viewer_suspicion_timeout = 800ms;
 /// An edge has thousands of viewers, and each attempt costs it a TLS handshake.
 constexpr RetryOptions viewer_retry_options{.refill_interval = default_timing.get_reply_timeout()};
 /// A connection that was accepted for this long resets the backoff and the idle timeout.
@@ -119,16 +120,17 @@ std::unique_ptr<ServerConnection> ReconnectingConnection::open(const std::string
     retry_policy_.record_timeout();
     timed_out_addresses_.clear();
   }
-  const bool is_viewer = kind_ == ClientKind::viewer;
-  const Duration attempt_timeout = retry_policy_.get_attempt_deadline(runtime_.now()) - runtime_.now();
-  const Duration suspicion_timeout = is_viewer ? max_suspicion_timeout : attempt_timeout;
+  const Duration timeout = retry_policy_.get_attempt_deadline(runtime_.now()) - runtime_.now();
+  ServerConnection::Timeouts timeouts =
+      kind_ == ClientKind::viewer
+          ? ServerConnection::Timeouts{max_edge_silence, viewer_answer_timeout, max_viewer_suspicion_timeout,
+                                       timeout}
+          : ServerConnection::Timeouts{max_ingest_silence, timeout / 2, timeout, timeout};
   // The clients of one server must not all leave it in the same instant.
-  const Duration jitter(runtime_.generate_random() % (suspicion_timeout / 8).count());
-  auto server = std::make_unique<ServerConnection>(
-      runtime_, address,
-      ServerConnection::Timeouts{is_viewer ? max_edge_silence : max_ingest_silence,
-                                 suspicion_timeout + jitter, attempt_timeout + jitter},
-      jitter_, server_handlers_);
+  const Duration jitter(runtime_.generate_random() % (timeouts.answer_timeout / 4).count());
+  timeouts.answer_timeout += jitter / 2;
+  timeouts.idle_timeout += jitter;
+  auto server = std::make_unique<ServerConnection>(runtime_, address, timeouts, jitter_, server_handlers_);
   if (is_reading_paused_) server->set_reading_paused(true);
   server->set_lag_allowance(handshake_allowance_);
   server->send(Heartbeat{});

@@ -20,6 +20,7 @@ ServerConnection::ServerConnection(Runtime& runtime, std::string address, const 
     : runtime_(runtime),
       address_(std::move(address)),
       max_silence_(timeouts.max_silence),
+      answer_timeout_(timeouts.answer_timeout),
       max_suspicion_timeout_(timeouts.max_suspicion_timeout),
       idle_timeout_(timeouts.idle_timeout),
       random_delay_(runtime.generate_random() % (max_silence_ / 4).count()),
@@ -80,7 +81,9 @@ void ServerConnection::handle_frame(const Frame& frame) {
 
 Duration ServerConnection::get_suspicion_timeout() const {
   // A handshake takes several round trips of unknown length.
-  if (!is_accepted_) return max_suspicion_timeout_ / 2;
+  if (!is_accepted_)
+    return std::min(answer_timeout_ + jitter_.get_jitter(runtime_.get_observed_time()),
+                    max_suspicion_timeout_);
   const Timing timing{.heartbeat_interval = max_silence_, .silence_timeout = max_suspicion_timeout_};
   const Duration jitter =
       std::max(jitter_.get_jitter(runtime_.get_observed_time()), path_jitter_.value_or(0us));

@@ -22,7 +22,9 @@ class ServerConnection {
   struct Timeouts {
     /// That of a healthy server.
     Duration max_silence;
-    /// Bounds the wait for on_suspicion, whatever the jitter. Half of it applies before the acceptance.
+    /// Until on_suspicion before the acceptance, plus the jitter of earlier connections.
+    Duration answer_timeout;
+    /// Bounds the wait for on_suspicion, whatever the jitter.
     Duration max_suspicion_timeout;
     /// Until on_failure.
     Duration idle_timeout;
@@ -59,6 +61,7 @@ class ServerConnection {
   Runtime& runtime_;
   std::string address_;
   Duration max_silence_;
+  Duration answer_timeout_;
   Duration max_suspicion_timeout_;
   Duration idle_timeout_;
   /// From the latest ServerBusy.

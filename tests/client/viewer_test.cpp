@@ -170,6 +170,20 @@ TEST_F(ViewerTest, CancelsItsHedgeWhenTheEdgeAnswersAndLearnsItsLateness) {
   EXPECT_TRUE(causes.empty());
 }
 
+TEST_F(ViewerTest, LearnsTheSilencesOfALinkThatLosesRetransmissions) {
+  start_viewer();
+  second.on_request = [](const WatchRequest&) {};
+  size_t request_count = 0;
+  for (int count = 0; count < 20; ++count) {
+    if (count == 2) request_count = second.requests.size();
+    first.host.pause();
+    simulation.run_for(600ms);
+    first.host.resume();
+    simulation.run_for(410ms);
+  }
+  EXPECT_EQ(second.requests.size(), request_count);
+}
+
 TEST_F(ViewerTest, DoesNotHedgeOnAFullLinkUntilItHasCaughtUp) {
   start_viewer();
   for (int count = 0; count < 5; ++count) {
