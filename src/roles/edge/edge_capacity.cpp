@@ -1,9 +1,9 @@
 #include "roles/edge/edge_capacity.h"
 
 #include <algorithm>
-#include <limits>
 #include <ranges>
 #include <utility>
+#include <vector>
 
 namespace tracksplit {
 namespace {
@@ -33,15 +33,19 @@ void EdgeCapacity::add_sample(const Sample& sample) {
 }
 
 double EdgeCapacity::predict_load(double coalesced_demand) const {
-  // The backlogs of joining viewers and noise only add to a sample, so the cheapest one counts.
-  double core_count = samples_.empty() ? coalesced_demand : std::numeric_limits<double>::max();
+  std::vector<double> core_counts;
   for (const Sample& sample : samples_) {
     // A much smaller audience says little about the present one.
     if (sample.demand < samples_.back().demand / 2) continue;
     const double scale = (sample.used_cores + estimate_weight) / (sample.demand + estimate_weight);
-    core_count = std::min(core_count, sample.used_cores + scale * (coalesced_demand - sample.demand));
+    core_counts.push_back(sample.used_cores + scale * (coalesced_demand - sample.demand));
   }
-  return std::max(core_count, 0.0) / (max_core_utilization * core_count_);
+  if (core_counts.empty()) core_counts.push_back(coalesced_demand);
+  // The backlogs of joining viewers only add to a sample, so a low one counts. The lowest would admit more
+  // viewers at each lull of a noisy machine.
+  const auto chosen = core_counts.begin() + core_counts.size() / 3;
+  std::ranges::nth_element(core_counts, chosen);
+  return std::max(*chosen, 0.0) / (max_core_utilization * core_count_);
 }
 
 bool EdgeCapacity::is_saturated() const {

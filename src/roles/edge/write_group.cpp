@@ -9,8 +9,12 @@ namespace {
 
 /// Writing to this many sockets takes a few milliseconds. Larger groups cost no less per viewer.
 constexpr size_t max_member_count = 256;
-/// A larger backlog, as after a stall, is sent by the sessions in smaller parts.
-constexpr size_t max_write_size = 1024 * 1024;
+/// A backlog, as after a stall, is sent in parts of about this size, one per iteration. A socket would take
+/// only some of a larger write, and copying the rest for each viewer would keep the edge from ever catching
+/// up.
+constexpr size_t backlog_write_size = 64 * 1024;
+/// With a slice each for audio, video and their headers.
+constexpr BundleIndex max_bundles_per_write = SharedFrames::max_slice_count / 8;
 constexpr size_t prefetch_distance = 8;
 
 bool is_healthy(const Feed& feed, size_t output_index) {
@@ -44,7 +48,11 @@ void WriteGroup::handle_feed_change() {
     return release_members(std::exchange(entries_, {}));
   const BundleIndex end = cache.get_released_end(output_index_);
   if (next_bundle_ == end) return send_heartbeats();
-  if (!hold_bundles(end)) send_bundles(end);
+  if (hold_bundles(end)) return;
+  // Only the first write of an iteration is shared.
+  const Instant now = pool_.runtime_.now();
+  if (now == last_send_time_) return timer_->start_at(now + 1us);
+  send_bundles(limit_write(end));
 }
 
 void WriteGroup::remove_member(const Member& member) {
@@ -54,10 +62,25 @@ void WriteGroup::remove_member(const Member& member) {
   if (entries_.empty()) pool_.destroy_group(*this);
 }
 
+BundleIndex WriteGroup::count_bundles_per_write() const {
+  return 1 + pool_.get_write_interval() / feed_.get_frame_interval();
+}
+
+BundleIndex WriteGroup::limit_write(BundleIndex end) const {
+  end = std::min(end, next_bundle_ + max_bundles_per_write);
+  const BundleIndex min_end = next_bundle_ + count_bundles_per_write();
+  size_t size = 0;
+  for (BundleIndex index = next_bundle_; index < end; ++index) {
+    size += feed_.get_cache()->get_entry(index).video.size();
+    if (index >= min_end && size > backlog_write_size) return index;
+  }
+  return end;
+}
+
 bool WriteGroup::hold_bundles(BundleIndex end) {
   // Every bundles_per_write-th bundle triggers a write. The timer triggers it only if that bundle is late.
   const Duration interval = pool_.get_write_interval();
-  const BundleIndex bundles_per_write = 1 + interval / feed_.get_frame_interval();
+  const BundleIndex bundles_per_write = count_bundles_per_write();
   if ((next_bundle_ + phase_) / bundles_per_write != (end + phase_) / bundles_per_write) return false;
   const Instant now = pool_.runtime_.now();
   if (!hold_deadline_) {
@@ -68,11 +91,9 @@ bool WriteGroup::hold_bundles(BundleIndex end) {
 }
 
 void WriteGroup::send_bundles(BundleIndex end) {
-  if (2 * (end - next_bundle_) > SharedFrames::max_slice_count)
-    return release_members(std::exchange(entries_, {}));
   const SharedFramesPointer frames =
       feed_.collect_frames(protocol_, output_index_, {next_bundle_, end}, announced_format_);
-  if (frames->size > max_write_size || frames->slices.size() > SharedFrames::max_slice_count)
+  if (frames->slices.size() > SharedFrames::max_slice_count)
     return release_members(std::exchange(entries_, {}));
 
   std::vector<Entry> slow_entries;
@@ -81,8 +102,8 @@ void WriteGroup::send_bundles(BundleIndex end) {
     if (index + prefetch_distance < entries_.size())
       prefetch_object(*entries_[index + prefetch_distance].connection);
     Entry entry = entries_[index];
-    // If the member's cursor were outside this range, the write would skip or repeat a bundle.
-    TRACKSPLIT_CHECK(next_bundle_ <= entry.next_bundle && entry.next_bundle <= end);
+    // If the member's cursor were behind the group's, the write would skip a bundle.
+    TRACKSPLIT_CHECK(next_bundle_ <= entry.next_bundle);
     if (has_backlog(*entry.connection) || (entry.is_adaptive && !entry.member->can_share_writes())) {
       slow_entries.push_back(entry);
       continue;
@@ -94,7 +115,7 @@ void WriteGroup::send_bundles(BundleIndex end) {
       entry.connection->send_shared(
           feed_.collect_frames(protocol_, output_index_, {entry.next_bundle, end}, unknown_format));
     }
-    pool_.sent_bundle_count_ += end - std::exchange(entry.next_bundle, end);
+    if (entry.next_bundle < end) pool_.sent_bundle_count_ += end - std::exchange(entry.next_bundle, end);
     entries_[kept_count++] = entry;
   }
   entries_.resize(kept_count);
@@ -102,7 +123,8 @@ void WriteGroup::send_bundles(BundleIndex end) {
   next_bundle_ = end;
   hold_deadline_.reset();
   last_send_time_ = pool_.runtime_.now();
-  timer_->start_at(last_send_time_ + viewer_heartbeat_interval);
+  const bool has_remainder = end < feed_.get_cache()->get_released_end(output_index_);
+  timer_->start_at(last_send_time_ + (has_remainder ? 1us : viewer_heartbeat_interval));
   release_members(slow_entries);
 }
 

@@ -42,6 +42,9 @@ class WriteGroup final : public FeedReader {
     bool is_adaptive;
   };
 
+  BundleIndex count_bundles_per_write() const;
+  /// Returns the end of the next write, at most `end`.
+  BundleIndex limit_write(BundleIndex end) const;
   /// Returns true if the unsent bundles below `end` should wait to share a write with the next one.
   bool hold_bundles(BundleIndex end);
   void send_bundles(BundleIndex end);

@@ -56,6 +56,21 @@ TEST_F(WriteGroupTest, HeldBundlesAndHeartbeatsLeaveWhileTheChannelStalls) {
   EXPECT_THAT(recording.interruptions, IsEmpty());
 }
 
+TEST_F(WriteGroupTest, BacklogLeavesInPartsThatFitASocket) {
+  const EdgeNode& edge = add_edge();
+  const Recording& recording = add_viewer();
+  simulation.run_for(1s);
+  channel.is_stalled = {true, true};
+  simulation.run_for(100ms);
+  const uint64_t write_count = edge.get_metric("/counters/group_write_count");
+  // 600 kB.
+  for (BundleIndex& end : channel.released_ends) end += 60;
+  simulation.run_for(bundle_interval);
+  EXPECT_GE(edge.get_metric("/counters/group_write_count") - write_count, 10);
+  EXPECT_EQ(recording.get_next_bundle(), channel.released_ends[0]);
+  EXPECT_THAT(recording.interruptions, IsEmpty());
+}
+
 TEST_F(WriteGroupTest, BusyEdgeCoalescesUntilItHasSpareTime) {
   const EdgeNode& edge = add_edge({.max_adaptive_write_interval = 105ms});
   const Recording& recording = add_viewer();
