@@ -7,8 +7,9 @@ from pathlib import Path
 
 CONNECTED, ONE_WAY, TWO_WAY = range(3)
 CONTROL_HEADER = struct.Struct("<4096s4096sH2xII")
-# The sync duration, the disk bandwidth, the disk size and the disk quota, after the partition mode.
-DISK_FIELDS = struct.Struct("<q3Q")
+# After the partition mode: the sync duration, the disk bandwidth, two unused limits of the network, the disk
+# size and the disk quota.
+DISK_FIELDS = struct.Struct("<qQ16x2Q")
 DISK_FIELDS_OFFSET = CONTROL_HEADER.size + 4
 # The shim counts what it does to the node. These counts follow the disk fields and the sync count.
 EFFECTS = ("stalled_transfer", "delayed_sync", "delayed_write", "reduced_space")

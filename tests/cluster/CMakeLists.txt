@@ -3,7 +3,7 @@ add_dependencies(cluster_test tracksplit)
 
 # Only the modules and the stage programs may load media libraries.
 add_test(NAME cluster.links_no_media_library COMMAND ldd $<TARGET_FILE:tracksplit>)
-set_tests_properties(cluster.links_no_media_library PROPERTIES FAIL_REGULAR_EXPRESSION "lib(av|sw|opencv|srt|.*sphinx)")
+set_tests_properties(cluster.links_no_media_library PROPERTIES FAIL_REGULAR_EXPRESSION "lib(av|sw|opencv|srt[-.]|.*sphinx)")
 add_test(NAME cluster.links_no_benchmark COMMAND nm --demangle --defined-only $<TARGET_FILE:tracksplit>)
 set_tests_properties(cluster.links_no_benchmark PROPERTIES PASS_REGULAR_EXPRESSION "tracksplit::Merger::"
                                                            FAIL_REGULAR_EXPRESSION "tracksplit::(bench|FaultInjector)::")

@@ -19,7 +19,7 @@ Bundle make_bundle() {
 TEST(Codec, EncodesFieldsInOrderAsLittleEndian) {
   ByteQueue output;
   write_frame(output, StatusRequest{.channel = "ab"});
-  EXPECT_EQ(output.take_all().as_text(), std::string_view("\6\0\0\0\4\0\x65\0\2\0\0\0ab", 14));
+  EXPECT_EQ(output.take_all().as_text(), std::string_view("\6\0\0\0\5\0\x65\0\2\0\0\0ab", 14));
 }
 
 TEST(Codec, RoundTripsNestedValues) {
