@@ -11,9 +11,6 @@ namespace tracksplit {
 /// Of source time.
 inline constexpr Duration held_picture_interval = 6s;
 
-/// Of the peer that receives it.
-inline constexpr uint16_t min_held_picture_protocol_version = 4;
-
 /// A held picture is the output's frames since its last keyframe, all of them decode-only.
 inline bool is_held_picture(const BundleVideo& video) {
   return !video.frames.empty() && video.frames.back().unit.has_flag(unit_flags::decode_only);

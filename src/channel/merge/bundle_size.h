@@ -10,7 +10,7 @@ namespace tracksplit {
 bool may_exceed_bundle_size(const BundleAudio& audio);
 
 /// If the bundle exceeds one message, marks the largest units of `audio` as withheld fallback, captions
-/// first. A bundle that fits is never changed, so leaders of earlier releases deliver the same ones.
+/// first. A bundle that fits is never changed, so the logs of earlier releases yield the same ones.
 void limit_bundle_size(BundleAudio& audio, const BundleVideo& video);
 
 }  // namespace tracksplit

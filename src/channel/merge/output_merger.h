@@ -96,7 +96,7 @@ class OutputMerger {
   /// The bundle after the end of the stream, which holds no unit and carries the remaining captions.
   std::optional<BundleIndex> final_bundle_;
   bool is_interrupted_ = false;
-  /// Of the InputState. It also means that every merger builds held pictures.
+  /// Of the InputState. A log without it has no held pictures.
   bool keeps_references_ = false;
 };
 

@@ -9,7 +9,6 @@ namespace tracksplit {
 /// To a successor's leader: the session was publishing when its ingest lost the majority of `predecessor`.
 struct InterruptedSession {
   static constexpr MessageType type = 361;
-  static constexpr uint16_t min_protocol_version = 4;
   StreamKey stream;
   ChannelId predecessor = ChannelId::none;
   uint64_t session_id = 0;
@@ -21,7 +20,6 @@ struct InterruptedSession {
 /// from that one.
 struct SessionChange {
   static constexpr MessageType type = 369;
-  static constexpr uint16_t min_protocol_version = 4;
   StreamKey stream;
   uint64_t previous_session_id = 0;
   /// The log has or rejects exactly the units of that session before these sequence numbers.
@@ -35,7 +33,6 @@ struct SessionChange {
 /// replaces the previous message with the same `session_id` and `attempt`.
 struct CarriedUnits {
   static constexpr MessageType type = 362;
-  static constexpr uint16_t min_protocol_version = 4;
   static constexpr size_t max_connection_count = 8;
   static constexpr size_t max_rejected_range_count = 64;
   ChannelId channel = ChannelId::none;
@@ -60,7 +57,6 @@ struct CarriedUnits {
 /// that they hold.
 struct FetchCarriedUnits {
   static constexpr MessageType type = 367;
-  static constexpr uint16_t min_protocol_version = 4;
   ChannelId channel = ChannelId::none;
 };
 

@@ -165,7 +165,6 @@ struct FlushLease {
 /// For a lease with bursty input: the publisher has paused, and the lease has all of its units so far.
 struct PauseLease {
   static constexpr MessageType type = 414;
-  static constexpr uint16_t min_protocol_version = 4;
   LeaseKey lease;
 };
 

@@ -156,7 +156,6 @@ struct ArrivalBound {
 struct ArrivalReport {
   static constexpr MessageType type = 520;
   static constexpr size_t base_field_count = 2;
-  static constexpr uint16_t min_protocol_version = 4;
   ChannelId channel = ChannelId::none;
   std::vector<ArrivalBound> bounds;
 };

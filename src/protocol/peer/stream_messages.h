@@ -52,7 +52,6 @@ inline constexpr size_t input_window_size = 8 * 1024 * 1024;
 struct OpenInput {
   static constexpr MessageType type = 310;
   static constexpr size_t base_field_count = 6;
-  static constexpr uint16_t min_probe_version = 4;
   StreamKey stream;
   PublisherSession session;
   /// The session comes from a lost incarnation, so its timestamp_offset continues that timeline.
@@ -193,7 +192,6 @@ struct SubscribeAccepted {
 /// From a merger: the subscription has all the committed bundles that this merger holds.
 struct OutputCaughtUp {
   static constexpr MessageType type = 340;
-  static constexpr uint16_t min_protocol_version = 4;
   StreamKey stream;
 };
 

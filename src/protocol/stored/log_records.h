@@ -12,8 +12,8 @@ namespace tracksplit {
 struct TermStartRecord {
   static constexpr size_t base_field_count = 1;
   NodeId leader = NodeId::none;
-  /// The outputs with OutputConfig::waits_for_captions at the leader; it lasts for the rest of the log. A
-  /// coordinator of an earlier release drops that field, so the replicas' configurations can differ in it.
+  /// The outputs with OutputConfig::waits_for_captions at the leader; it lasts for the rest of the log. In a
+  /// log of format 4, the replicas' configurations can differ in that field.
   std::vector<uint8_t> caption_waiting_outputs;
 };
 
@@ -73,8 +73,8 @@ struct GapRecord {
   static constexpr size_t base_field_count = 2;
   Source source = Source::video;
   SourceTime until;
-  /// The frames since the last keyframe stay references however long the video's gap becomes. Only mergers of
-  /// peer protocol 4 apply it.
+  /// The frames since the last keyframe stay references however long the video's gap becomes. Logs up to
+  /// format 3 never set it.
   bool keeps_references = false;
 };
 
@@ -130,7 +130,7 @@ struct CandidateRecord {
 };
 
 /// Rejects each source's units from its next sequence number up to `end_sequence`. The channel is suspended
-/// until its next unit, unless `reason` is empty. Only mergers of peer protocol 3 apply it.
+/// until its next unit, unless `reason` is empty.
 struct SuspensionRecord {
   PerSource<uint64_t> end_sequence;
   std::string reason;
@@ -149,7 +149,7 @@ struct PauseRecord {
 };
 
 /// Repeats a frame that every output has released, and that later frames still depend on, so that retention
-/// can remove its UnitRecord. Only mergers of peer protocol 4 can replay a log that has one.
+/// can remove its UnitRecord.
 struct RetainedFrameRecord {
   static constexpr size_t base_field_count = 2;
   UnitRecord frame;

@@ -134,8 +134,6 @@ bool FeedPool::handle_frame(Link& link, const Frame& frame) {
     } else {
       if constexpr (std::is_same_v<Message, SubscribeAccepted>) {
         route->relay_accept_deadline.reset();
-        if (link.get_peer_version() < OutputCaughtUp::min_protocol_version)
-          route->catch_up_time = runtime_.get_observed_time();
         if (route->is_tracking_leader) leaders_.confirm_leader(message.stream.channel);
       }
       route->feed->handle_message(message);
@@ -458,9 +456,7 @@ bool FeedPool::is_exhausted(const Route& route) const {
   if (wait_time >= timing.close_timeout || channel == nullptr) return true;
   if (link != nullptr && link->is_responsive()) {
     if (!route.catch_up_time) return false;
-    if (channel->last_copy == link->get_peer() &&
-        link->get_peer_version() >= OutputCaughtUp::min_protocol_version)
-      return true;
+    if (channel->last_copy == link->get_peer()) return true;
     // Unlike a last copy, a leader may commit more.
     return feed.get_idle_time() >= timing.get_reply_timeout() &&
            runtime_.get_observed_time() - *route.catch_up_time >= timing.heartbeat_interval;

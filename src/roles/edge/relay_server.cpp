@@ -1,6 +1,5 @@
 #include "roles/edge/relay_server.h"
 
-#include "base/core/held_picture.h"
 namespace tracksplit {
 namespace {
 
@@ -43,10 +42,7 @@ class RelayServer::Subscriber final : public FeedReader {
     for (; next_video_ < cache->get_video_end() && has_queue_space(); ++next_video_) {
       // Audio goes out as soon as it can, so that a backlog does not put all video first.
       send_audio(*cache);
-      const BundleCache::Entry& entry = cache->get_entry(next_video_);
-      const bool omits_picture =
-          entry.has_held_picture && link_.get_peer_version() < min_held_picture_protocol_version;
-      send_video(*cache, next_video_, entry.get_video(omits_picture ? best_rendition : all_renditions));
+      send_video(*cache, next_video_, cache->get_entry(next_video_).get_video(all_renditions));
     }
     send_audio(*cache);
     const std::string& reason = feed_.get_suspension_reason();

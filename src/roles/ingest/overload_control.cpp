@@ -5,7 +5,6 @@
 namespace tracksplit {
 namespace {
 
-constexpr uint16_t min_suspension_version = 3;
 constexpr Duration recovery_time = 3 * max_output_delay;
 
 }  // namespace
@@ -171,14 +170,6 @@ bool OverloadControl::has_long_queue(NodeId node) const {
 bool OverloadControl::is_quorum_recovering(const ChannelEntry& channel) const {
   const auto is_recovering = [this](NodeId merger) { return recovery_end_times_.contains(merger); };
   return 2 * std::ranges::count_if(channel.replicas, is_recovering) >= std::ssize(channel.replicas);
-}
-
-bool OverloadControl::can_suspend() const {
-  return std::ranges::none_of(directory_.get_nodes(), [](const auto& item) {
-    const NodeEntry& node = item.second;
-    return node.role == Role::merger && node.state != NodeState::lost &&
-           node.protocol_version < min_suspension_version;
-  });
 }
 
 std::vector<ChannelRank> OverloadControl::list_ranks(NodeId node) const {

@@ -55,8 +55,6 @@ class OverloadControl {
   bool is_quorum_recovering(const ChannelEntry& channel) const;
   /// A new incarnation could avoid the overloaded mergers.
   bool has_spare_mergers() const { return has_spare_mergers_; }
-  /// False while a merger of an earlier version runs. As a leader, it would acknowledge discarded units.
-  bool can_suspend() const;
 
  private:
   struct Node {

@@ -28,12 +28,6 @@ std::string explain_suspension(const Directory& directory, NodeId node) {
       entry == nullptr ? "" : entry->name);
 }
 
-/// A leader of an earlier release would take a probe for a takeover.
-bool accepts_probe(const Directory& directory, const Link& leader) {
-  const NodeEntry* entry = directory.find_node(leader.get_peer());
-  return entry != nullptr && entry->protocol_version >= OpenInput::min_probe_version;
-}
-
 }  // namespace
 
 PublisherConnection::PublisherConnection(IngestContext& context, ConnectionId id,
@@ -228,7 +222,6 @@ void PublisherConnection::detach_channel(bool has_quorum) {
 }
 
 void PublisherConnection::handle_leader(Link& link) {
-  if (conflict_ && !accepts_probe(context_.directory, link)) return;
   ++context_.counters.stream_open_count;
   const uint64_t counter = ++stream_open_count_ % (uint64_t{1} << stream_counter_bit_count);
   // A whole window at once could overload the new leader too.
@@ -437,10 +430,6 @@ void PublisherConnection::apply_overload_control() {
                           ? NodeId::none
                           : context_.overload.find_suspending_node(*entry, limiting_mergers_);
   const bool was_active = suspension_.is_active();
-  if (node != NodeId::none && !was_active && !context_.overload.can_suspend()) {
-    return end_stream(
-        {.code = ErrorCode::capacity_exhausted, .message = explain_suspension(context_.directory, node)});
-  }
   // An overloaded ingest cannot afford even to discard input.
   if (is_suspended_by_ingest()) unread_backlog_end_time_ = now + max_suspension_time;
   suspension_.set_node(node, now);
@@ -542,8 +531,6 @@ void PublisherConnection::check_leader() {
     return leave_incarnation(channel);
   // A request that cannot take the channel over must not start its successor either.
   if (conflict_) {
-    const Link* link = context_.leaders.find_leader_link(channel);
-    if (link != nullptr && !accepts_probe(context_.directory, *link)) return report_conflict();
     if (context_.runtime.get_observed_time() - state_start_time_ >=
         context_.options.links.get_stall_timeout())
       redirect_publisher("this ingest cannot reach the channel's leader");

@@ -56,8 +56,7 @@ void ReferenceForwarder::forward_frames(ChannelId channel, Session& session) {
   const bool is_new_link = std::exchange(session.leader_link, link_id) != link_id;
   if (link == nullptr) return;
   if (is_new_link) session.forwarded_sequences.clear();
-  if (is_new_link && session.interruption_timestamp &&
-      link->get_peer_version() >= InterruptedSession::min_protocol_version)
+  if (is_new_link && session.interruption_timestamp)
     link->send(InterruptedSession{{session.successor}, channel, session.id, *session.interruption_timestamp});
   for (const Unit& frame : session.references->get_frames()) {
     if (session.forwarded_sequences.insert(frame.sequence).second)

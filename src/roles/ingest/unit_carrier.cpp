@@ -14,9 +14,7 @@ bool has_content(const CarriedUnits& message) {
 
 void UnitCarrier::send_units(const CarriedUnits& message) const {
   if (!has_content(message)) return;
-  for (Link* link : leaders_.list_member_links(message.channel)) {
-    if (link->get_peer_version() >= CarriedUnits::min_protocol_version) link->send(message);
-  }
+  for (Link* link : leaders_.list_member_links(message.channel)) link->send(message);
 }
 
 void UnitCarrier::keep_units(CarriedUnits message) {

@@ -49,10 +49,8 @@ class ChannelLeader {
   /// Logs and scatters what has arrived. Returns false if a replay is waiting for its link.
   bool process_input(bool can_admit);
   /// Call it periodically.
-  void retain_frames(const Directory& directory) {
-    if (!input_.keeps_references() && can_all_mergers_replay(directory)) input_.enable_kept_references();
-    for (RetainedFrameRecord& record : frame_retention_.take_due_records(state_, directory))
-      append(std::move(record));
+  void retain_frames() {
+    for (RetainedFrameRecord& record : frame_retention_.take_due_records(state_)) append(std::move(record));
   }
   /// Sends the acknowledgements and bundles that the commit index allows.
   void publish_committed();

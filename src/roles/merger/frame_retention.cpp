@@ -20,15 +20,7 @@ uint64_t estimate_audio_size(const ChannelConfig& config, Duration duration) {
 
 }  // namespace
 
-bool can_all_mergers_replay(const Directory& directory) {
-  return std::ranges::all_of(directory.get_nodes(), [](const auto& item) {
-    const NodeEntry& node = item.second;
-    return node.role != Role::merger || node.state == NodeState::lost || node.protocol_version >= 4;
-  });
-}
-
-std::vector<RetainedFrameRecord> FrameRetention::take_due_records(const MergeState& state,
-                                                                  const Directory& directory) {
+std::vector<RetainedFrameRecord> FrameRetention::take_due_records(const MergeState& state) {
   const auto& frames = state.get_buffers().get_units().video;
   const SourceTime output_time = state.get_outputs().slowest_time;
   if (output_time < check_time_ + check_interval) return {};
@@ -46,9 +38,7 @@ std::vector<RetainedFrameRecord> FrameRetention::take_due_records(const MergeSta
     for (const ReferenceResult& reference : record.reference_frames) size += reference.payload.size();
   }
   // The repetition adds at most half as much to the log as it lets expire.
-  if (2 * size > estimate_audio_size(state.get_config(), std::min<Duration>(age, 24h)) ||
-      !can_all_mergers_replay(directory))
-    return {};
+  if (2 * size > estimate_audio_size(state.get_config(), std::min<Duration>(age, 24h))) return {};
   repeat_time_ = output_time;
   return records;
 }

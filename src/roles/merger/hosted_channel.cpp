@@ -71,8 +71,7 @@ void HostedChannel::report_arrivals(NodeId peer) {
   const ReplicaLog& log = replica_.get_log();
   if (log.get_config().request.playout_delay == 0us) return;
   Link* link = replica_context_.peers.get_link(peer);
-  if (link == nullptr || !link->is_up() || link->get_peer_version() < ArrivalReport::min_protocol_version)
-    return;
+  if (link == nullptr || !link->is_up()) return;
   link->send(ArrivalReport{get_id(), clock_.list_bounds(log, replica_context_.runtime.now())});
 }
 
@@ -97,9 +96,7 @@ bool HostedChannel::restore_acknowledged_units() {
     fetch_deadline_ = now + default_timing.get_reply_timeout();
     for (const NodeId peer : list_members(replica_.get_log().get_membership())) {
       Link* link = peer != directory_.get_self_id() ? replica_context_.peers.get_link(peer) : nullptr;
-      if (link != nullptr && link->is_up() &&
-          link->get_peer_version() >= FetchCarriedUnits::min_protocol_version)
-        link->send(FetchCarriedUnits{get_id()});
+      if (link != nullptr && link->is_up()) link->send(FetchCarriedUnits{get_id()});
     }
   }
   const bool is_overdue = now >= *fetch_deadline_;
@@ -171,7 +168,7 @@ void HostedChannel::handle_tick() {
   log_membership_change();
   leader_->get_leases().handle_tick(replica_.get_commit_index());
   leader_->get_input().handle_tick();
-  leader_->retain_frames(directory_);
+  leader_->retain_frames();
   if (is_stopping_ && restore_acknowledged_units()) leader_->get_input().end_stream();
   report_to_coordinator();
 }

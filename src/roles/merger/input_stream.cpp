@@ -165,8 +165,7 @@ void InputStream::open_input(Link& link, const OpenInput& message) {
     return link.send(InputOccupied{message.stream, takeover_.is_takeover_near(*last_backup_request_time_),
                                    has_backlog() || takeover_.is_session_silent(*last_backup_request_time_)});
   } else {
-    if (link.get_peer_version() >= SessionChange::min_protocol_version)
-      session_change = describe_session_change(message);
+    session_change = describe_session_change(message);
     append_(SessionRecord{session.id, session.first_sequence});
     // A backup probably lacks a source that has long been silent, and waiting for it would stall the output.
     for (const Source source : all_sources) {
@@ -535,7 +534,7 @@ void InputStream::log_gap(Source source, SourceTime until) {
 }
 
 void InputStream::append_gap(Source source, SourceTime until) {
-  const bool keeps_frames = source == Source::video && keeps_references();
+  const bool keeps_frames = source == Source::video;
   // References cannot follow the first bundle without video, so a video that has paused gets them now.
   if (keeps_frames && !has_video_started() && input_.has_session_offset && input_.gop_frame_count == 0 &&
       has_references_of(input_.sources.video.next_sequence))

@@ -50,9 +50,6 @@ class InputStream {
   void follow_entry(const ChannelEntry& entry);
   /// Fills in the fields about the timeline and its end.
   void describe_timeline(ChannelReport& report) const;
-  /// Delta frames may then follow a video pause of any length. See GapRecord::keeps_references.
-  void enable_kept_references() { can_keep_references_ = true; }
-  bool keeps_references() const { return can_keep_references_ || input_.keeps_references; }
   bool has_publisher() const { return publisher_.has_value(); }
   NodeId get_ingest() const { return publisher_ ? publisher_->link->get_peer() : NodeId::none; }
   /// If the playout delay is enforced, returns how long ago the unit that is being logged reached the ingest.
@@ -216,7 +213,6 @@ class InputStream {
   /// See EndInput::reason.
   std::string end_reason_;
   ReferenceFrames references_;
-  bool can_keep_references_ = false;
   PerSource<SourceActivity> activity_;
   Instant last_unit_time_;
   /// Until then, it is unknown for how long the stream has paused without a leader.

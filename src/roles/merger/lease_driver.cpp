@@ -85,9 +85,6 @@ void LeaseDriver::perform_effects() {
   });
   for (const LeaseEffects::Message& message : effects.messages) {
     Link& link = *message.processor->link;
-    if (std::holds_alternative<PauseLease>(message.body) &&
-        link.get_peer_version() < PauseLease::min_protocol_version)
-      continue;
     const Work* work = has_lanes_ ? std::get_if<Work>(&message.body) : nullptr;
     if (work != nullptr && work->unit.source == Source::video && message.processor->is_up()) {
       send_shared_work(*message.processor, *work);

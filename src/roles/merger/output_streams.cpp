@@ -6,7 +6,6 @@
 #include <bitset>
 
 #include "base/core/frame_samples.h"
-#include "base/core/held_picture.h"
 #include "base/core/output_delay.h"
 #include "protocol/peer/live_salvage.h"
 
@@ -227,8 +226,7 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
   } else if (const auto* video = std::get_if<VideoRelease>(&release)) {
     if (!advance_cursor(video->bundle, subscription.next_video)) return;
     const Duration delay = log_.get_config().request.playout_delay;
-    const bool has_held_picture =
-        !video->held_picture.frames.empty() && link.get_peer_version() >= min_held_picture_protocol_version;
+    const bool has_held_picture = !video->held_picture.frames.empty();
     link.send(VideoPartOf<const BundleVideo*>{
         subscription.stream, video->bundle, video->is_join_point, video->is_private,
         clock_.compute_hold_time(video->timestamp, delay, runtime_.now(), max_output_delay_),
@@ -239,8 +237,7 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
 }
 
 void OutputStreams::announce_catch_up(Subscription& subscription) {
-  if (!subscription.is_closed && !std::exchange(subscription.has_caught_up, true) &&
-      subscription.link->get_peer_version() >= OutputCaughtUp::min_protocol_version)
+  if (!subscription.is_closed && !std::exchange(subscription.has_caught_up, true))
     subscription.link->send(OutputCaughtUp{subscription.stream});
 }
 

@@ -36,7 +36,6 @@ class InputPacingTest : public FakeClusterTest {
       simulation.run_for(500ms);
     }
     for (auto& [id, channel] : state.channels) channel.timeline_start = id;
-    for (auto& [id, node] : state.nodes) node.protocol_version = peer_protocol_version;
     source_timer.emplace(client_host, 20ms, [this] {
       const uint64_t sequence = published.size() / 2;
       for (const Source source : all_sources) {
@@ -179,15 +178,6 @@ TEST_F(InputPacingTest, BacklogOfAReconnectSuspendsNothingWithoutAShortage) {
   run_merger(700, 20s);
   EXPECT_EQ(suspension_count, 0);
   EXPECT_LE(get_backlog(ChannelId{channel_count}), 20ms);
-}
-
-TEST_F(InputPacingTest, LowestChannelsEndAtOnceWhileAMergerCannotLogSuspensions) {
-  state.nodes[get_merger_id(2)].protocol_version = 2;
-  run_merger(200, 4s);
-  EXPECT_THAT(suspended_indexes, IsEmpty());
-  EXPECT_EQ(errors.at(5).code, ErrorCode::capacity_exhausted);
-  EXPECT_FALSE(errors.contains(0));
-  EXPECT_LT(max_backlog, max_output_delay);
 }
 
 TEST_F(InputPacingTest, BurstOfANewChannelDoesNotHoldBackTheOthers) {
