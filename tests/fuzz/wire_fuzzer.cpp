@@ -61,8 +61,8 @@ constexpr auto all_message_checks = message_checks<
     ReleaseLease, Work, WorkResult, ProbeLease, LeaseWarm, FlushLease, PauseLease, ProcessorLoad, Hello,
     StatusRequest, StatusReply, SilenceReport, Append, AppendReply, VoteRequest, VoteReply, TakeLeadership,
     RecoveryQuery, RecoveryAnswer, RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply,
-    ArrivalReport, WatchLeader, UnwatchLeader, LeaderNotice, CloseStream, OpenInput, InputUnit, EndInput,
-    InputProgress, Subscribe, ReportAudience, SubscribeAccepted, VideoPart, AudioPart, OutputEnded,
+    RelayedClocks, IngestClock, WatchLeader, UnwatchLeader, LeaderNotice, CloseStream, OpenInput, InputUnit,
+    EndInput, InputProgress, Subscribe, ReportAudience, SubscribeAccepted, VideoPart, AudioPart, OutputEnded,
     SwitchServer, ServerBusy, MergerLag, ReferenceFrame, InterruptedSession, CarriedUnits, FetchCarriedUnits,
     SessionChange, ReportActivity, RepeatActivity, ReportUnreachable, EventQuery, EventPage, LogEntry>;
 

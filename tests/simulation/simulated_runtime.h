@@ -42,6 +42,8 @@ class SimulatedRuntime final : public Runtime {
   void pause();
   void resume();
   bool is_paused() const { return is_paused_; }
+  /// The monotonic clock continues.
+  void step_wall_clock(Duration step) { wall_clock_offset_ += step; }
   /// Requires HostOptions::cpu_costs.
   void set_cpu_quota(std::optional<CpuQuota> quota);
   bool has_cpu_quota() const { return cpu_.has_quota(); }
@@ -67,6 +69,9 @@ class SimulatedRuntime final : public Runtime {
 
   Instant now() const override;
   Instant get_observed_time() const override { return now() - stalled_time_; }
+  ClockSample read_clocks() const override {
+    return {read_clock(), read_clock().time_since_epoch() + wall_clock_offset_};
+  }
   uint64_t generate_random() override { return random_.generate(); }
   bool is_starved() const override { return meter_->is_starved(); }
   void set_overrun_handler(const std::function<void()>& handler) override { on_overrun_ = handler; }
@@ -109,6 +114,8 @@ class SimulatedRuntime final : public Runtime {
   const HostOptions options_;
   Random random_;
   const Instant clock_origin_;
+  /// From the monotonic clock, whose random origin thus makes each wall clock wrong by up to 1,000 hours.
+  Duration wall_clock_offset_ = std::chrono::years(50);
 
   TimerQueue timers_;
   std::vector<std::function<void()>> tasks_;

@@ -17,7 +17,7 @@ bool FrameLoader::add_record(const ChannelConfig& config, LogIndex index, const 
     frame = &retained->frame;
   }
   if (frame == nullptr || frame->unit.source != Source::video) return false;
-  frames_[frame->position] = {frame->unit, index};
+  frames_[frame->position] = {frame->unit, index, frame->arrival};
   return true;
 }
 
@@ -31,7 +31,8 @@ std::vector<Unit> FrameLoader::list_last_frames() const {
 }
 
 void FrameLoader::fill_buffers(TrackBuffers& buffers) const {
-  for (const auto& [position, frame] : frames_) buffers.add_unit(frame.index, {position, frame.unit});
+  for (const auto& [position, frame] : frames_)
+    buffers.add_unit(frame.index, {position, frame.unit, frame.arrival});
   for (const auto& [key, decision] : decisions_) buffers.add_decision(decision);
 }
 

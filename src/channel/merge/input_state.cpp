@@ -45,6 +45,7 @@ void InputState::apply_record(const UnitRecord& record) {
   }
   suspension_reason.clear();
   pause = {};
+  last_arrivals[unit.source] = record.arrival;
   source.next_sequence = unit.sequence + 1;
   source.has_session_unit = true;
   source.last_timestamp = unit.timestamp;
@@ -92,11 +93,6 @@ void InputState::apply_record(const EndRecord& record) {
   is_ended = true;
   is_interrupted = record.is_interrupted;
   for (const Source source : all_sources) sources[source].gap_until = SourceTime::max();
-}
-
-void InputState::apply_record(const ArrivalRecord& record) {
-  arrival_shift.sum += record.shift;
-  arrival_shift.max_sum = std::max(arrival_shift.max_sum, arrival_shift.sum);
 }
 
 bool InputState::has_replaced_session(uint64_t id) const {

@@ -20,14 +20,11 @@ struct SourceState {
   }
 };
 
-/// Sums up the ArrivalRecords since the latest checkpoint.
+/// Only snapshots of format 4 set it, and nothing reads it.
 struct ArrivalShift {
   static constexpr size_t base_field_count = 2;
   Duration sum{};
-  /// The highest value that `sum` has had.
   Duration max_sum{};
-
-  bool operator==(const ArrivalShift&) const = default;
 };
 
 /// What the log says about the publisher and its two sources.
@@ -53,7 +50,9 @@ struct InputState {
   PauseRecord pause;
   /// Of the video's latest GapRecord.
   bool keeps_references = false;
-  ArrivalShift arrival_shift;
+  ArrivalShift unused_arrival_shift;
+  /// Of each source's last unit.
+  PerSource<std::optional<ArrivalStamp>> last_arrivals;
 
   void apply_record(const SessionRecord& record);
   void apply_record(const TimestampOffsetRecord& record);
@@ -63,7 +62,6 @@ struct InputState {
   void apply_record(const GapRecord& record);
   void apply_record(const EndRecord& record);
   void apply_record(const PauseRecord& record) { pause = record; }
-  void apply_record(const ArrivalRecord& record);
   void reject_units(Source source, RejectReason reason, uint64_t end_sequence);
 
   std::optional<SourceTime> find_last_timestamp() const {

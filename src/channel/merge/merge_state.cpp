@@ -90,7 +90,6 @@ void MergeState::apply_record(const Record& record, std::vector<Release>& releas
             for (TrackLease& lease : leases_) lease.inherited_candidate = std::exchange(lease.candidate, {});
             outputs_.enable_caption_waits(value.caption_waiting_outputs);
           } else if constexpr (std::is_same_v<Type, CheckpointRecord>) {
-            input_.arrival_shift = {};
             checkpoint_index_ = index;
             checkpoint_bundle_ = outputs_.get_slowest_bundle();
           }
@@ -143,8 +142,8 @@ std::vector<RetainedFrameRecord> MergeState::list_retained_frames() const {
   const Position end =
       std::min(get_outputs().slowest_positions.video, buffers_.get_min_watermark(Source::video));
   for (Position position = frames.get_first(); position < end; ++position) {
-    RetainedFrameRecord& record =
-        records.emplace_back(RetainedFrameRecord{{position, frames[position].unit}});
+    RetainedFrameRecord& record = records.emplace_back(
+        RetainedFrameRecord{{position, frames[position].unit, frames[position].arrival}});
     if (record.frame.unit.has_flag(unit_flags::decode_only)) continue;
     const bool can_be_held =
         config_.request.format == MediaFormat::h264_aac && position >= buffers_.get_first_frame();

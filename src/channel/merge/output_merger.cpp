@@ -114,6 +114,7 @@ void OutputMerger::release_bundles(const TrackBuffers& buffers, std::vector<Rele
       if (progress_.outputs[output_index].next_bundle == fastest_bundle_) {
         VideoRelease video = build_video(buffers, fastest_bundle_++);
         if (video.video.frames.empty()) video.held_picture = build_held_picture(buffers, video.bundle);
+        describe_arrival(buffers, video);
         if (video.is_join_point) progress_.last_join_bundle = video.bundle;
         releases.emplace_back(std::move(video));
       }
@@ -160,6 +161,21 @@ VideoRelease OutputMerger::build_video(const TrackBuffers& buffers, BundleIndex 
   release.video.frames.push_back(std::move(frame));
   release.is_join_point = release.video.frames.front().unit.has_flag(unit_flags::keyframe);
   return release;
+}
+
+void OutputMerger::describe_arrival(const TrackBuffers& buffers, VideoRelease& release) const {
+  const PerSource<Position> start = get_bundle_start(release.bundle);
+  const PerSource<Position> end = bundle_ends_[release.bundle];
+  const auto& [frames, packets] = buffers.get_units();
+  if (start.video < end.video) release.arrivals.video = frames[start.video].arrival;
+  // A bundle without audio may carry the captions of earlier packets.
+  if (end.audio > packets.get_first()) release.arrivals.audio = packets[end.audio - 1].arrival;
+  // A slide lasts until the next one only if no audio shows the time in between.
+  const Source source = start.audio < end.audio ? Source::audio : Source::video;
+  for (Position position = start[source]; position < end[source]; ++position) {
+    release.duration += std::max(buffers.get_units()[source][position].unit.get_duration(),
+                                 config_.request.rates[source].unit_interval);
+  }
 }
 
 BundleVideo OutputMerger::build_held_picture(const TrackBuffers& buffers, BundleIndex bundle) const {

@@ -16,6 +16,10 @@ struct VideoRelease {
   BundleVideo video;
   /// Usually empty, and always if `video` is not. See base/core/held_picture.h.
   BundleVideo held_picture;
+  /// The source time that the bundle's units account for. Zero without a unit.
+  Duration duration{};
+  /// Of the last unit of each source on which the bundle depends.
+  PerSource<std::optional<ArrivalStamp>> arrivals;
 };
 
 struct AudioRelease {
@@ -84,6 +88,7 @@ class OutputMerger {
   bool is_releasable(const TrackBuffers& buffers, size_t output_index) const;
   SourceTime get_bundle_time(const TrackBuffers& buffers, BundleIndex bundle) const;
   VideoRelease build_video(const TrackBuffers& buffers, BundleIndex bundle) const;
+  void describe_arrival(const TrackBuffers& buffers, VideoRelease& release) const;
   /// Returns no frames unless `bundle`, which has no video, is due to repeat a public picture.
   BundleVideo build_held_picture(const TrackBuffers& buffers, BundleIndex bundle) const;
   AudioRelease build_audio(const TrackBuffers& buffers, size_t output_index);

@@ -2,15 +2,16 @@
 
 #include <optional>
 
+#include "base/core/arrival_stamp.h"
 #include "base/core/identifiers.h"
 #include "base/core/sliding_window.h"
-#include "base/core/unit.h"
 
 namespace tracksplit {
 
 struct LoggedUnit {
   Unit unit;
   LogIndex index{};
+  ArrivalStamp arrival;
 };
 using UnitWindows = PerSource<SlidingWindow<LoggedUnit, Position>>;
 

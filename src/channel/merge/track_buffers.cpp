@@ -42,7 +42,7 @@ void TrackBuffers::add_unit(LogIndex index, const UnitRecord& record) {
   auto& units = units_[record.unit.source];
   if (record.position < units.get_first()) return;
   TRACKSPLIT_CHECK(record.position == units.get_end());
-  units.push_back({record.unit, index});
+  units.push_back({record.unit, index, record.arrival});
   if (!record.unit.has_flag(unit_flags::decode_only)) return;
   for (size_t track = 0; track < decisions_.size(); ++track) {
     if (config_.tracks[track].source != Source::video || get_watermark(track) != record.position) continue;

@@ -51,6 +51,8 @@ struct CarriedUnits {
   std::optional<SessionChange> session_change;
   /// The leader has committed the end of the stream at `end_sequence`.
   bool is_ended = false;
+  /// Of `units`, by index.
+  std::vector<ArrivalStamp> arrivals;
 };
 
 /// From a leader whose log lacks acknowledged units, to the other replicas. They answer with the CarriedUnits

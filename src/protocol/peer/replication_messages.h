@@ -142,22 +142,12 @@ struct HistoryReply {
   EncodedEntries entries;
 };
 
-/// Limits when the units of a log arrived.
-struct ArrivalBound {
-  static constexpr size_t base_field_count = 3;
-  EntryId last_entry;
-  /// Every unit up to `last_entry` arrived at least this long ago.
-  Duration age{};
-  /// The encoded InputState at `last_entry`, or empty if the sender does not know it.
-  Bytes input;
-};
-
-/// Precedes the answer to a RecoveryQuery or a VoteRequest, for a channel with a playout delay.
-struct ArrivalReport {
+/// Precedes the answer to a RecoveryQuery or a VoteRequest, for a channel with a delay. The receiver may soon
+/// serve units whose ingest it cannot measure any more.
+struct RelayedClocks {
   static constexpr MessageType type = 520;
-  static constexpr size_t base_field_count = 2;
-  ChannelId channel = ChannelId::none;
-  std::vector<ArrivalBound> bounds;
+  /// Each clock has at least reached its reading.
+  std::vector<ClockReading> readings;
 };
 
 }  // namespace tracksplit

@@ -2,6 +2,7 @@
 
 // Messages between a merger and the ingests and edges that dial it.
 
+#include "base/core/arrival_stamp.h"
 #include "protocol/client/client_messages.h"
 
 namespace tracksplit {
@@ -64,8 +65,6 @@ struct OpenInput {
   bool has_new_input = false;
   /// Opens nothing. The leader answers with channel_ended if the input has ended, or else invalid_request.
   bool is_probe = false;
-  /// An operator has set the playout delay, so it counts from each unit's arrival at the ingest.
-  bool is_delay_enforced = false;
 };
 
 /// Answers the OpenInput of a backup while another session is sending units. The ingest asks again.
@@ -80,11 +79,15 @@ struct InputOccupied {
 
 struct InputUnit {
   static constexpr MessageType type = 311;
-  static constexpr size_t base_field_count = 2;
   StreamKey stream;
   Unit unit;
-  /// With OpenInput::is_delay_enforced: how long the unit has waited in the ingest.
-  Duration age{};
+  ArrivalStamp arrival;
+};
+
+/// From an ingest to each merger, when their link comes up and then periodically: the clock of its stamps.
+struct IngestClock {
+  static constexpr MessageType type = 341;
+  ClockReading reading;
 };
 
 /// One frame of the group of pictures that a session last sent to a lost incarnation, in order. It lets the
@@ -181,7 +184,7 @@ struct SubscribeAccepted {
   MediaFormat format = MediaFormat::synthetic;
   /// In the order of AudioPart::output_index.
   std::vector<std::string> languages;
-  /// By output: what it adds to VideoPart::hold_time. Empty if no output is delayed.
+  /// By output: what it adds to `playout_delay`. Empty if no output is delayed.
   std::vector<Duration> output_delays;
   /// If the subscription starts early for a delay: the bundle after the latest join point. New viewers wait
   /// until the edge has reached it, or a bundle that is not due.
@@ -195,6 +198,19 @@ struct OutputCaughtUp {
   StreamKey stream;
 };
 
+/// When the last unit of a bundle reached an ingest. The channel's delays count from then.
+struct BundleArrival {
+  /// Lets the receiver measure the sender's clock.
+  ClockReading send_time;
+  /// On that clock. It is never earlier than the arrival.
+  Duration unix_time{};
+  /// See ArrivalStamp.
+  bool is_delay_enforced = false;
+  /// See VideoRelease.
+  SourceTime timestamp;
+  Duration duration{};
+};
+
 /// Sent once per bundle, in order, before the bundle's first AudioPart.
 template <class Body>
 struct VideoPartOf {
@@ -205,9 +221,8 @@ struct VideoPartOf {
   bool is_join_point = false;
   /// The frames are the raw input of a privacy stage.
   bool is_private = false;
-  /// How long the edge holds the bundle to reach the channel's playout delay. With output delays, it is
-  /// negative if that time has passed.
-  Duration hold_time{};
+  /// Set if the channel has a delay. Without it, the delay counts from the receipt of this part.
+  std::optional<BundleArrival> arrival;
   Body body;
 };
 using VideoPart = VideoPartOf<BundleVideo>;

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "base/core/arrival_stamp.h"
 #include "protocol/client/client_messages.h"
 
 namespace tracksplit {
@@ -58,8 +59,10 @@ struct TimestampOffsetRecord {
 /// Frames with the flag decode_only precede the first frame of an incarnation as its references. They belong
 /// to an earlier incarnation, so they get no decision and no bundle.
 struct UnitRecord {
+  static constexpr size_t base_field_count = 2;
   Position position{};
   Unit unit;
+  ArrivalStamp arrival;
 };
 
 /// Consumes the next sequence number of `source` without output.
@@ -163,8 +166,7 @@ struct RetainedFrameRecord {
 /// can join until then. It follows only a GapRecord with `keeps_references`.
 struct VideoRestartRecord {};
 
-/// Under an enforced playout delay: the preceding unit and the following ones arrived later by `shift` than
-/// the earlier arrivals and the timestamps imply. It has no effect on the bundles.
+/// Only logs of format 4 have it. It has no effect.
 struct ArrivalRecord {
   static constexpr size_t base_field_count = 1;
   Duration shift{};

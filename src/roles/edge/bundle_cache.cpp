@@ -64,26 +64,28 @@ BundleCache::BundleCache(BundleIndex first_index, size_t output_count, MediaForm
       released_end_(first_index),
       outputs_(output_count, {first_index, first_index, first_index == 0 ? 0 : no_join_point}) {}
 
-void BundleCache::set_output_delays(const std::vector<Duration>& delays, BundleIndex backlog_end) {
-  if (!delays.empty() && delays.size() != outputs_.size()) {
+void BundleCache::set_delays(Duration playout_delay, const std::vector<Duration>& output_delays,
+                             BundleIndex backlog_end) {
+  if (!output_delays.empty() && output_delays.size() != outputs_.size()) {
     throw ProtocolError(
-        fmt::format("delay_count={} differs from output_count={}", delays.size(), outputs_.size()));
+        fmt::format("delay_count={} differs from output_count={}", output_delays.size(), outputs_.size()));
   }
-  output_delays_ = delays;
+  schedule_ = ReleaseSchedule(first_index_, playout_delay, output_delays);
   backlog_end_ = backlog_end;
 }
 
-bool BundleCache::add_video(const EncodedVideoPart& part, Instant now) {
+bool BundleCache::add_video(const EncodedVideoPart& part, Instant arrival_time, Instant now) {
   if (part.index < get_video_end()) return false;
   if (part.index > get_video_end()) {
     throw ProtocolError(fmt::format("video part index={} skips index={}", part.index, get_video_end()));
   }
-  Entry entry{.release_time = now + part.hold_time,
-              .is_join_point = part.is_join_point,
-              .frame_prefixes = std::vector<Bytes>(outputs_.size())};
+  Entry entry{.is_join_point = part.is_join_point, .frame_prefixes = std::vector<Bytes>(outputs_.size())};
   split_video(entry, part);
+  const BundleArrival arrival = part.arrival.value_or(BundleArrival{.is_delay_enforced = true});
+  schedule_.add_bundle({arrival_time, arrival.is_delay_enforced, arrival.timestamp, arrival.duration}, now);
   // No later join point is due.
-  if (part.hold_time > 0us) backlog_end_ = std::min(backlog_end_, part.index);
+  if (schedule_.get_playout_delay() > 0us && arrival_time + schedule_.get_playout_delay() > now)
+    backlog_end_ = std::min(backlog_end_, part.index);
   for (RenditionIndex index = 0; index < max_rendition_count && !entry.has_replay; ++index)
     video_sizes_[index] += entry.get_video(index).size();
   video_duration_ += entry.frame_duration;
@@ -91,7 +93,7 @@ bool BundleCache::add_video(const EncodedVideoPart& part, Instant now) {
   for (size_t index = 0; index < outputs_.size() && part.is_join_point; ++index) {
     // The cache's first join point applies before its release, because new viewers have no earlier one.
     if (outputs_[index].join_point == no_join_point ||
-        (part.index < backlog_end_ && get_release_time(entries_.back(), index) <= now))
+        (part.index < backlog_end_ && schedule_.get_release_time(part.index, index) <= now))
       outputs_[index].join_point = part.index;
   }
   return true;
@@ -144,11 +146,6 @@ bool BundleCache::add_audio(const EncodedAudioPart& part) {
   return true;
 }
 
-void BundleCache::advance_release_time(BundleIndex index, Instant time) {
-  if (index >= first_index_ && time < get_entry(index).release_time)
-    entries_[index - first_index_].release_time = time;
-}
-
 std::optional<Unit> BundleCache::find_main_unit(size_t output_index, BundleIndex index) const {
   if (index < first_index_ || index >= get_received_end(output_index)) return std::nullopt;
   const Entry& entry = get_entry(index);
@@ -158,18 +155,13 @@ std::optional<Unit> BundleCache::find_main_unit(size_t output_index, BundleIndex
   return audio.packets.empty() ? std::nullopt : std::optional(audio.packets.front().unit);
 }
 
-Instant BundleCache::get_final_release_time(BundleIndex index) const {
-  return get_release_time(get_entry(index),
-                          std::ranges::max_element(output_delays_) - output_delays_.begin());
-}
-
 bool BundleCache::release_bundles(size_t output_index, Instant now) {
   Output& output = outputs_[output_index];
   TRACKSPLIT_CHECK(first_index_ <= output.released_end && output.received_end <= get_video_end());
   const BundleIndex previous_end = output.released_end;
   for (; output.released_end < output.received_end; ++output.released_end) {
     Entry& entry = entries_[output.released_end - first_index_];
-    if (get_release_time(entry, output_index) > now) break;
+    if (schedule_.get_release_time(output.released_end, output_index) > now) break;
     entry.last_release_time = now;
     if (entry.is_join_point) output.join_point = std::max(output.join_point, output.released_end);
   }
@@ -182,7 +174,7 @@ std::optional<Instant> BundleCache::get_next_release_time() const {
     const Output& output = outputs_[index];
     if (output.released_end == output.received_end) continue;
     result =
-        std::min(result.value_or(Instant::max()), get_release_time(get_entry(output.released_end), index));
+        std::min(result.value_or(Instant::max()), schedule_.get_release_time(output.released_end, index));
   }
   return result;
 }
@@ -198,6 +190,7 @@ void BundleCache::evict_bundles(Instant now, Duration duration) {
     if (!is_expired && released_byte_count_ <= max_byte_count &&
         released_end - first_index_ <= max_entry_count)
       return;
+    schedule_.drop_bundles_before(first_index_ + 1);
     byte_count_ -= entry.get_size();
     released_byte_count_ -= entry.get_size();
     for (RenditionIndex index = 0; index < max_rendition_count && !entry.has_replay; ++index)

@@ -7,6 +7,7 @@
 #include "base/core/rendition_index.h"
 #include "base/net/shared_frames.h"
 #include "protocol/peer/stream_messages.h"
+#include "roles/edge/release_schedule.h"
 
 namespace tracksplit {
 
@@ -29,7 +30,6 @@ inline constexpr RenditionIndex all_renditions = 254;
 class BundleCache {
  public:
   struct Entry {
-    Instant release_time;
     /// When the slowest output so far released the bundle, which is later if that output was stalled.
     Instant last_release_time;
     bool is_join_point = false;
@@ -57,23 +57,22 @@ class BundleCache {
 
   BundleCache(BundleIndex first_index, size_t output_count, MediaFormat format);
   /// Takes the fields of SubscribeAccepted, before the first part.
-  void set_output_delays(const std::vector<Duration>& delays, BundleIndex backlog_end);
+  void set_delays(Duration playout_delay, const std::vector<Duration>& output_delays,
+                  BundleIndex backlog_end);
+  const ReleaseSchedule& get_schedule() const { return schedule_; }
   /// Empty if no output is delayed.
-  const std::vector<Duration>& get_output_delays() const { return output_delays_; }
+  const std::vector<Duration>& get_output_delays() const { return schedule_.get_output_delays(); }
   /// The source has announced due bundles that have not arrived yet.
   bool is_awaiting_backlog() const { return get_video_end() < backlog_end_; }
 
   /// These return false for a duplicate, and throw ProtocolError for a part that skips an index.
-  bool add_video(const EncodedVideoPart& part, Instant now);
+  /// `arrival_time` is that of the part's BundleArrival, or else of its receipt.
+  bool add_video(const EncodedVideoPart& part, Instant arrival_time, Instant now);
   bool add_audio(const EncodedAudioPart& part);
 
-  /// A duplicate's hold time may have been less delayed on its way.
-  void advance_release_time(BundleIndex index, Instant time);
   /// Returns the bundle's frame, or else its first packet, whose timestamp increases from each bundle to the
   /// next. Empty if the output's bundle is not cached, or has only captions.
   std::optional<Unit> find_main_unit(size_t output_index, BundleIndex index) const;
-  /// When the most delayed output releases the bundle.
-  Instant get_final_release_time(BundleIndex index) const;
   /// Releases the output's complete bundles that are due, in order. Returns whether there were any.
   bool release_bundles(size_t output_index, Instant now);
   std::optional<Instant> get_next_release_time() const;
@@ -119,9 +118,6 @@ class BundleCache {
     size_t prefix_size = 0;
   };
 
-  Instant get_release_time(const Entry& entry, size_t output_index) const {
-    return entry.release_time + (output_delays_.empty() ? 0us : output_delays_[output_index]);
-  }
   /// Fills in the entry's video.
   void split_video(Entry& entry, const EncodedVideoPart& part);
 
@@ -133,7 +129,7 @@ class BundleCache {
   size_t released_byte_count_ = 0;
   std::deque<Entry> entries_;
   std::vector<Output> outputs_;
-  std::vector<Duration> output_delays_;
+  ReleaseSchedule schedule_{first_index_};
   BundleIndex backlog_end_ = 0;
   size_t byte_count_ = 0;
   /// Sums over `entries_`; the first by rendition.

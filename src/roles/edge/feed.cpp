@@ -11,12 +11,6 @@ namespace {
 
 /// A replay feed of a high-bitrate channel ends early, at about this size.
 constexpr size_t max_replay_byte_count = 2 * 1024 * 1024;
-/// A longer gap between two release times may come from a pause of this edge or of its link.
-constexpr Duration max_release_gap = 500ms;
-/// By then the link's backlog has arrived.
-constexpr Duration recheck_delay = 500ms;
-/// A session's last unit of one source can follow its next unit of the other by this much source time.
-constexpr Duration max_source_skew = 1s;
 
 }  // namespace
 
@@ -35,13 +29,7 @@ Subscribe Feed::make_subscription(uint64_t serial) {
     subscription.end_bundle = range_->end;
   }
   if (cache_) subscription.first_bundle = cache_->get_complete_end();
-  if (recheck_ && (recheck_->first_bundle < cache_->get_first_index() ||
-                   recheck_->first_bundle >= cache_->get_video_end()))
-    recheck_.reset();
-  if (recheck_) {
-    recheck_->is_requested = true;
-    subscription.first_bundle = std::min(*subscription.first_bundle, recheck_->first_bundle);
-  } else if (cache_ && !cache_->get_output_delays().empty()) {
+  if (cache_ && !cache_->get_output_delays().empty()) {
     // Otherwise the other outputs would wait for seconds of parts that the cache already has.
     for (size_t index = 0; index < languages_.size(); ++index)
       subscription.next_bundles.push_back(cache_->get_received_end(index));
@@ -66,25 +54,25 @@ void Feed::handle_message(const SubscribeAccepted& accepted) {
     return handle_message(OutputSuspension{});
   }
   cache_.emplace(accepted.first_bundle, output_count, accepted.format);
-  cache_->set_output_delays(accepted.output_delays, accepted.backlog_end);
+  cache_->set_delays(accepted.playout_delay, accepted.output_delays, accepted.backlog_end);
   for (size_t index = 0; index < accepted.output_delays.size(); ++index) {
     if (accepted.output_delays[index] > 0us) delayed_suspension_reasons_.try_emplace(index);
   }
   format_ = accepted.format;
-  playout_delay_ = accepted.playout_delay;
   languages_ = accepted.languages;
   notify_all_readers();
 }
 
-void Feed::handle_message(const EncodedVideoPart& part) {
+void Feed::handle_message(const EncodedVideoPart& part, std::optional<Instant> arrival_time) {
   if (!cache_) throw ProtocolError("a video part precedes SubscribeAccepted");
   if (range_ && part.index >= range_->end) return;
   if (part.index == cache_->get_video_end() && !timestamp_guard_.check_part(part))
     return handle_divergence(part.index);
-  if (!cache_->add_video(part, runtime_.now())) return handle_duplicate(part);
+  if (!arrival_time && cache_->get_schedule().has_delay())
+    arrival_time = runtime_.read_clocks().monotonic_time;
+  if (!cache_->add_video(part, arrival_time.value_or(runtime_.now()), runtime_.now())) return;
   if (const BundleCache::Entry& entry = cache_->get_entry(part.index); entry.frame_duration > 0us)
     sample_frame(FramePoint::edge_received, channel_, entry.frame_timestamp);
-  if (!range_) detect_delayed_part(part.index);
   const std::optional<Instant> previous_time = std::exchange(last_bundle_time_, runtime_.now());
   if (previous_time && !range_) gaps_.add_sample(runtime_.now() - *previous_time);
   if (part.is_join_point) {
@@ -94,58 +82,6 @@ void Feed::handle_message(const EncodedVideoPart& part) {
   }
   if (range_ && cache_->get_byte_count() > max_replay_byte_count) range_->end = part.index + 1;
   handle_progress();
-}
-
-void Feed::handle_duplicate(const EncodedVideoPart& part) {
-  if (recheck_ && recheck_->is_requested)
-    recheck_->first_bundle = std::max(recheck_->first_bundle, part.index + 1);
-  if (playout_delay_ == 0us && cache_->get_output_delays().empty()) return;
-  cache_->advance_release_time(part.index, runtime_.now() + part.hold_time);
-  if (part.index != advanced_range_.end) advanced_range_.first = part.index;
-  advanced_range_.end = part.index + 1;
-  release_timer_->start_at(runtime_.now());
-}
-
-void Feed::detect_delayed_part(BundleIndex index) {
-  if (recheck_ && recheck_->is_requested) recheck_.reset();
-  if (recheck_ || index == cache_->get_first_index()) return;
-  const BundleCache::Entry& previous = cache_->get_entry(index - 1);
-  const Duration gap =
-      cache_->get_entry(index).release_time - previous.release_time - previous.frame_duration;
-  const Instant time = runtime_.now() + recheck_delay;
-  if (gap > max_release_gap && cache_->get_final_release_time(index) > time + recheck_delay)
-    recheck_ = {index, time};
-}
-
-void Feed::precede_feed(const Feed& successor) {
-  const BundleCache* next = successor.get_cache();
-  if (!cache_ || next == nullptr) return;
-  const auto next_unit = next->find_main_unit(successor.find_fastest_output(), next->get_first_index());
-  if (!next_unit) return;
-  // A leader that is cut off can accept a takeover without a report. That session's units are newer.
-  const size_t output_index = find_fastest_output();
-  if (preceding_end_ == 0)
-    preceding_end_ = std::max<BundleIndex>(cache_->get_released_end(output_index), 1) - 1;
-  for (; preceding_end_ < cache_->get_received_end(output_index); ++preceding_end_) {
-    const std::optional<Unit> unit = cache_->find_main_unit(output_index, preceding_end_);
-    if (!unit) continue;
-    if (unit->sequence <= preceding_sequences_[unit->source] ||
-        unit->timestamp > next_unit->timestamp + max_source_skew)
-      break;
-    preceding_sequences_[unit->source] = unit->sequence;
-  }
-  const Instant time = next->get_entry(next->get_first_index()).release_time;
-  for (BundleIndex index = cache_->get_first_index(); index < preceding_end_; ++index)
-    cache_->advance_release_time(index, time);
-  release_timer_->start_at(runtime_.now());
-}
-
-size_t Feed::find_fastest_output() const {
-  size_t fastest_index = 0;
-  for (size_t index = 1; index < languages_.size(); ++index) {
-    if (cache_->get_received_end(index) > cache_->get_received_end(fastest_index)) fastest_index = index;
-  }
-  return fastest_index;
 }
 
 void Feed::handle_message(const EncodedAudioPart& part) {
@@ -193,8 +129,6 @@ const std::string& Feed::get_suspension_reason(size_t output_index) const {
 
 void Feed::handle_message(const OutputEnded& ended) {
   if (!cache_) throw ProtocolError("OutputEnded precedes SubscribeAccepted");
-  // The next subscription brings the end again.
-  if (recheck_ && !recheck_->is_requested) return;
   is_ended_ = true;
   is_interrupted_ = ended.is_interrupted;
   has_salvage_ = ended.has_salvage;

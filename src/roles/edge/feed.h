@@ -60,18 +60,9 @@ class Feed {
 
   /// Returns the subscription that continues this feed.
   Subscribe make_subscription(uint64_t serial);
-  /// A hold time counts from when this edge reads it, so a delay on its way adds to it. Returns true if that
-  /// may have happened, so that the feed should subscribe to those bundles again.
-  bool needs_hold_times() const {
-    return recheck_ && !recheck_->is_requested && runtime_.now() >= recheck_->time;
-  }
-  /// The latest run of duplicates, which may have advanced their release times.
-  const BundleRange& get_advanced_range() const { return advanced_range_; }
-  /// Releases the bundles of the session that `successor` continues no later than its first one. Call it
-  /// periodically.
-  void precede_feed(const Feed& successor);
   void handle_message(const SubscribeAccepted& accepted);
-  void handle_message(const EncodedVideoPart& part);
+  /// `arrival_time` is that of the part's BundleArrival on this node's clock.
+  void handle_message(const EncodedVideoPart& part, std::optional<Instant> arrival_time = {});
   void handle_message(const EncodedAudioPart& part);
   void handle_message(const OutputSuspension& suspension);
   void handle_message(const OutputEnded& ended);
@@ -105,7 +96,6 @@ class Feed {
   const std::vector<std::string>& get_languages() const { return languages_; }
   /// The duration of the last join point's frame; very long before the first.
   Duration get_frame_interval() const { return frame_interval_; }
-  Duration get_playout_delay() const { return playout_delay_; }
   /// Some output has passed the incarnation's first bundle.
   bool has_released_bundle() const;
   /// The cache holds the last bundle of the stream.
@@ -137,21 +127,11 @@ class Feed {
  private:
   using ReaderList = boost::intrusive::list<FeedReader, boost::intrusive::constant_time_size<false>>;
 
-  struct Recheck {
-    BundleIndex first_bundle = 0;
-    Instant time;
-    /// It lasts until the duplicates arrive, because a change of leader can end that subscription first.
-    bool is_requested = false;
-  };
-
   static void notify_readers(ReaderList& readers);
   FragmentCache& get_fragments(RenditionIndex rendition);
-  size_t find_fastest_output() const;
   void notify_all_readers();
   void handle_progress();
   void handle_divergence(BundleIndex index);
-  void handle_duplicate(const EncodedVideoPart& part);
-  void detect_delayed_part(BundleIndex index);
   void release_bundles();
   void apply_delayed_suspensions();
 
@@ -164,16 +144,10 @@ class Feed {
   std::optional<BundleCache> cache_;
   /// Of the last subscription.
   std::optional<BundleIndex> requested_bundle_;
-  std::optional<Recheck> recheck_;
-  BundleRange advanced_range_;
-  /// How far precede_feed has found one session, and its last sequence numbers.
-  BundleIndex preceding_end_ = 0;
-  PerSource<std::optional<uint64_t>> preceding_sequences_;
   /// Of the renditions that browsers have read.
   std::map<RenditionIndex, FragmentCache> fragments_;
   MediaFormat format_ = MediaFormat::synthetic;
   std::vector<std::string> languages_;
-  Duration playout_delay_{};
   Duration frame_interval_ = max_unit_duration;
   bool is_ended_ = false;
   bool is_interrupted_ = false;

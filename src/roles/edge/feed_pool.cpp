@@ -136,13 +136,24 @@ bool FeedPool::handle_frame(Link& link, const Frame& frame) {
         route->relay_accept_deadline.reset();
         if (route->is_tracking_leader) leaders_.confirm_leader(message.stream.channel);
       }
-      route->feed->handle_message(message);
+      if constexpr (std::is_same_v<Message, EncodedVideoPart>) {
+        route->feed->handle_message(message, find_arrival_time(message));
+      } else {
+        route->feed->handle_message(message);
+      }
       if (!route->feed->is_incomplete()) close_subscription(*route);
     }
   };
   return dispatch_frame<EncodedAudioPart, EncodedVideoPart, SubscribeAccepted, OutputSuspension, OutputEnded,
                         OutputCaughtUp, CloseStream>(frame, handle_message) ||
          leaders_.handle_frame(link, frame);
+}
+
+std::optional<Instant> FeedPool::find_arrival_time(const EncodedVideoPart& part) {
+  if (!part.arrival) return std::nullopt;
+  clocks_.add_measurement(part.arrival->send_time);
+  return clocks_.convert_to_local_time({part.arrival->send_time.clock, part.arrival->unix_time},
+                                       runtime_.read_clocks().monotonic_time);
 }
 
 void FeedPool::handle_link_up(Link& link) {
@@ -307,7 +318,6 @@ void FeedPool::maintain_feeds() {
            .message = fmt::format("incarnation={} has expired", to_integer(feed.get_channel()))});
     }
     feed.is_incomplete() ? maintain_relay(route) : stop_following(route);
-    correct_release_times(route);
     report_audience(route);
     feed.evict_bundles(options_.cache_duration);
     feed.set_status(compute_status(route));
@@ -345,27 +355,6 @@ void FeedPool::discard_feed_if_stale(Route& route) {
     return;
   feed.fail_readers(
       {.code = ErrorCode::unavailable, .message = "the feed is behind after an outage of this edge"});
-}
-
-void FeedPool::correct_release_times(Route& route) {
-  Feed& feed = *route.feed;
-  if (Link* link = links_.find(route.link); link != nullptr && feed.needs_hold_times()) {
-    close_subscription(route);
-    open_subscription(route, *link);
-  }
-  // A merger that was paused or has restarted overestimates when its last units arrived. One session has sent
-  // them before any unit of the successor, whereas a replaced session may have gone on. So may an unreported
-  // one, which only the timestamps reveal, and only if the successor has kept their offset.
-  if (feed.get_status().successor == ChannelId::none || feed.get_cache() == nullptr ||
-      !feed.get_cache()->get_next_release_time())
-    return;
-  const ChannelEntry* channel = directory_.find_channel(feed.get_channel());
-  const ChannelEntry* successor = directory_.find_channel(feed.get_status().successor);
-  if (channel != nullptr && successor != nullptr && successor->state != ChannelState::starting &&
-      channel->session_id != 0 && successor->session_id == channel->session_id &&
-      successor->unconfirmed_predecessor == ChannelId::none &&
-      successor->timestamp_offset == channel->timestamp_offset)
-    feed.precede_feed(get_live_feed(*successor, false));
 }
 
 void FeedPool::report_audience(Route& route) {

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "adapters/directory/leader_tracker.h"
+#include "adapters/links/node_clocks.h"
 #include "roles/edge/edge_topology.h"
 #include "roles/edge/feed.h"
 #include "roles/edge/relay_probe.h"
@@ -42,6 +43,7 @@ class FeedPool {
   /// The process has just been paused, so the join points of its live feeds may be stale.
   bool is_recovering_from_pause() const;
   Statistics get_statistics() const;
+  NodeClocks& get_clocks() { return clocks_; }
   const DurationHistogram& get_gaps() const { return gaps_; }
 
   /// Returns false if `frame` is not part of a subscription.
@@ -97,6 +99,8 @@ class FeedPool {
   Route* find_live_route(ChannelId channel) const;
   Route* find_route(const Link& link, const StreamKey& stream) const;
 
+  std::optional<Instant> find_arrival_time(const EncodedVideoPart& part);
+
   void follow_leader(Route& route);
   void follow_relay(Route& route, Link& link);
   /// Follows the relay once that has the feed's next bundle.
@@ -113,7 +117,6 @@ class FeedPool {
 
   void maintain_feeds();
   void discard_feed_if_stale(Route& route);
-  void correct_release_times(Route& route);
   void report_audience(Route& route);
   void maintain_relay(Route& route);
   FeedStatus compute_status(Route& route);
@@ -123,6 +126,7 @@ class FeedPool {
 
   Runtime& runtime_;
   DurationHistogram gaps_;
+  NodeClocks clocks_{runtime_};
   const Directory& directory_;
   LinkPool& links_;
   EdgeTopology& topology_;

@@ -38,11 +38,10 @@ class RelayServer::Subscriber final : public FeedReader {
     }
     if (std::ranges::min(next_audio_) < cache->get_first_index()) return close("the subscriber is too slow");
 
-    send_advanced_hold_times(*cache);
     for (; next_video_ < cache->get_video_end() && has_queue_space(); ++next_video_) {
       // Audio goes out as soon as it can, so that a backlog does not put all video first.
       send_audio(*cache);
-      send_video(*cache, next_video_, cache->get_entry(next_video_).get_video(all_renditions));
+      send_video(*cache, next_video_);
     }
     send_audio(*cache);
     const std::string& reason = feed_.get_suspension_reason();
@@ -88,27 +87,26 @@ class RelayServer::Subscriber final : public FeedReader {
       if (const auto join_point = cache.find_join_point(output); join_point > first_index)
         accepted.backlog_end = std::max(accepted.backlog_end, *join_point + 1);
     }
-    accepted.playout_delay = feed_.get_playout_delay();
+    accepted.playout_delay = cache.get_schedule().get_playout_delay();
     link_.send(accepted);
   }
 
-  void send_video(const BundleCache& cache, BundleIndex index, const Bytes& body) {
+  void send_video(const BundleCache& cache, BundleIndex index) {
     const BundleCache::Entry& entry = cache.get_entry(index);
-    const Duration hold_time = entry.release_time - server_.runtime_.now();
-    link_.send(EncodedVideoPart{
-        .stream = subscription_.stream,
-        .index = index,
-        .is_join_point = entry.is_join_point,
-        .hold_time = cache.get_output_delays().empty() ? std::max(hold_time, 0us) : hold_time,
-        .body = {body}});
-  }
-
-  /// The subscriber reads nothing else of a duplicate.
-  void send_advanced_hold_times(const BundleCache& cache) {
-    const BundleRange& range = feed_.get_advanced_range();
-    for (next_advanced_ = std::max({next_advanced_, range.first, cache.get_first_index()});
-         next_advanced_ < std::min(range.end, next_video_); ++next_advanced_)
-      send_video(cache, next_advanced_, {});
+    EncodedVideoPart part{.stream = subscription_.stream,
+                          .index = index,
+                          .is_join_point = entry.is_join_point,
+                          .body = {entry.get_video(all_renditions)}};
+    if (cache.get_schedule().has_delay()) {
+      const ReleaseSchedule::Arrival& arrival = cache.get_schedule().get_arrival(index);
+      NodeClocks& clocks = server_.feeds_.get_clocks();
+      part.arrival = {.send_time = clocks.read_own_clock(),
+                      .unix_time = clocks.convert_to_unix_time(arrival.time),
+                      .is_delay_enforced = arrival.is_delay_enforced,
+                      .timestamp = arrival.timestamp,
+                      .duration = arrival.duration};
+    }
+    link_.send(part);
   }
 
   void send_audio(const BundleCache& cache) {
@@ -134,7 +132,6 @@ class RelayServer::Subscriber final : public FeedReader {
   uint32_t viewer_count_ = 0;
   bool is_suspended_ = false;
   BundleIndex next_video_ = 0;
-  BundleIndex next_advanced_ = 0;
   /// By output; empty until the subscription is accepted.
   std::vector<BundleIndex> next_audio_;
 };

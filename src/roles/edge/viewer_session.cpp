@@ -380,12 +380,11 @@ const ChannelEntry* ViewerSession::find_playing_predecessor() const {
   const size_t output_index = find_output_index();
   if (output_index == feed_->get_languages().size() || cache.get_released_end(output_index) > 0)
     return nullptr;
-  const Duration output_delay =
-      cache.get_output_delays().empty() ? 0us : cache.get_output_delays()[output_index];
-  if (feed_->get_playout_delay() + output_delay == 0us) return nullptr;
+  const ReleaseSchedule& schedule = cache.get_schedule();
+  if (schedule.get_delay(output_index) == 0us) return nullptr;
   // Readers are notified of a part before its release.
-  if (cache.get_video_end() > 0 && (cache.get_first_index() > 0 ||
-                                    cache.get_entry(0).release_time + output_delay <= context_.runtime.now()))
+  if (cache.get_video_end() > 0 &&
+      (cache.get_first_index() > 0 || schedule.get_release_time(0, output_index) <= context_.runtime.now()))
     return nullptr;
   const ChannelEntry* predecessor = find_previous_incarnation(context_.directory, channel_);
   return predecessor != nullptr && !predecessor->is_stopped ? predecessor : nullptr;

@@ -7,6 +7,7 @@
 
 #include "adapters/directory/switch_schedule.h"
 #include "adapters/status/status_document.h"
+#include "roles/ingest/clock_announcer.h"
 #include "roles/ingest/publisher_connection.h"
 
 namespace tracksplit {
@@ -195,6 +196,7 @@ class Ingest::Impl {
   }
 
   void handle_link_up(Link& link) {
+    if (link.is_dialed()) clock_announcer_.handle_link_up(link);
     overload_.handle_link_up(link.get_peer());
     leaders_.handle_link_up(link);
   }
@@ -218,6 +220,7 @@ class Ingest::Impl {
     absl::erase_if(publishers_, [](const auto& item) { return item.second->is_closed(); });
     context_.references.handle_tick();
     context_.carrier.handle_tick();
+    clock_announcer_.handle_tick();
   }
 
   uint32_t count_publishers() const { return context_.connections_by_channel.size(); }
@@ -254,6 +257,7 @@ class Ingest::Impl {
   LeaderTracker leaders_;
   OverloadControl overload_;
   IngestContext context_;
+  ClockAnnouncer clock_announcer_{context_.runtime, links_, context_.clocks};
   absl::btree_map<ConnectionId, std::unique_ptr<PublisherConnection>> publishers_;
   std::unique_ptr<Listener> listener_;
   std::string client_address_;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "adapters/directory/leader_tracker.h"
+#include "adapters/links/node_clocks.h"
 #include "roles/ingest/ingest_options.h"
 #include "roles/ingest/overload_control.h"
 #include "roles/ingest/rate_enforcer.h"
@@ -44,6 +45,7 @@ struct IngestContext {
   const IngestOptions& options;
   IngestCounters counters;
   RefusalCounter refusals;
+  NodeClocks clocks{runtime};
   std::set<std::pair<ChannelId, ConnectionId>> connections_by_channel;
   ReferenceForwarder references{runtime, directory, leaders, options.links};
   UnitCarrier carrier{runtime, directory, leaders};

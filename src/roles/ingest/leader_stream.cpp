@@ -12,7 +12,7 @@ void LeaderStream::open(Link& link, uint64_t serial) {
   key_.serial = serial;
   is_answered_ = false;
   link.send(OpenInput{key_, session_, has_timestamp_offset_, is_backup_, is_continuation_,
-                      std::exchange(has_new_input_, false), is_probe_, is_delay_enforced_});
+                      std::exchange(has_new_input_, false), is_probe_});
   for (const Unit& frame : references_) link.send(ReferenceFrame{{key_.channel}, session_.id, frame});
   deferred_units_.clear();
   window_.for_each([&](const Unit& unit) { deferred_units_.push_back(unit); });
@@ -31,12 +31,12 @@ void LeaderStream::close(bool should_notify) {
   set_queue(nullptr);
 }
 
-void LeaderStream::send_unit(Unit unit) {
+void LeaderStream::send_unit(Unit unit, const ArrivalStamp& arrival) {
   TRACKSPLIT_CHECK(!is_end_sent_);
   if (unit.source == Source::video) sample_frame(FramePoint::ingest_received, key_.channel, unit.timestamp);
-  unit_times_[unit.source].push_back({unit.sequence, runtime_.now(), unit.timestamp});
+  unit_times_[unit.source].push_back({unit.sequence, runtime_.now(), unit.timestamp, arrival});
   if (runtime_.now() < backlog_deadline_) backlog_end_[unit.source] = unit_times_[unit.source].back();
-  InputUnit message{key_, std::move(unit)};
+  InputUnit message{key_, std::move(unit), arrival};
   if (link_ != nullptr) {
     if (queue_ == nullptr && !has_deferred_units() && !is_holding_units()) {
       send_to_leader(message);
@@ -138,8 +138,8 @@ void LeaderStream::flush_messages() {
 size_t LeaderStream::send_deferred_units(size_t max_count) {
   const size_t count = std::min(max_count, deferred_units_.size());
   for (size_t index = 0; index < count; ++index, deferred_units_.pop_front()) {
-    const Duration age = is_delay_enforced_ ? get_age(deferred_units_.front()) : 0us;
-    send_to_leader({key_, std::move(deferred_units_.front()), age});
+    const ArrivalStamp& arrival = get_unit_time(deferred_units_.front()).arrival;
+    send_to_leader({key_, std::move(deferred_units_.front()), arrival});
   }
   if (has_deferred_units()) return count;
   if (std::exchange(is_suspension_due_, false)) send_suspension(discarded_end_, suspension_reason_);
@@ -160,12 +160,13 @@ size_t LeaderStream::count_units_in(Duration duration) const {
 }
 
 Duration LeaderStream::get_deferred_time() const {
-  return deferred_units_.empty() || is_holding_units() ? 0us : get_age(deferred_units_.front());
+  return deferred_units_.empty() || is_holding_units()
+             ? 0us
+             : runtime_.now() - get_unit_time(deferred_units_.front()).time;
 }
 
-Duration LeaderStream::get_age(const Unit& unit) const {
-  return runtime_.now() -
-         std::ranges::lower_bound(unit_times_[unit.source], unit.sequence, {}, &UnitTime::sequence)->time;
+const LeaderStream::UnitTime& LeaderStream::get_unit_time(const Unit& unit) const {
+  return *std::ranges::lower_bound(unit_times_[unit.source], unit.sequence, {}, &UnitTime::sequence);
 }
 
 Duration LeaderStream::get_lateness() const {
@@ -192,7 +193,9 @@ CarriedUnits LeaderStream::list_carried_units() const {
 CarriedUnits LeaderStream::list_forwarded_units() const {
   CarriedUnits message = retained_units_.create_message(key_.channel, session_);
   window_.for_each([&](const Unit& unit) {
-    if (unit.sequence < forwarded_end_[unit.source]) message.units.push_back(unit);
+    if (unit.sequence >= forwarded_end_[unit.source]) return;
+    message.units.push_back(unit);
+    message.arrivals.push_back(get_unit_time(unit).arrival);
   });
   return message;
 }
@@ -210,11 +213,12 @@ void LeaderStream::apply_progress(const InputProgress& message) {
     rejected_end_[range.source] = std::max(rejected_end_[range.source], range.end_sequence);
   while (auto unit = window_.pop_below(progress.next_sequence)) {
     const Source source = unit->source;
+    const ArrivalStamp arrival = unit_times_[source].front().arrival;
     unit_times_[source].pop_front();
     served_times_[source] += unit->get_duration();
     if (unit->sequence >= rejected_end_[source])
       acknowledged_timestamps_[source] = unit->timestamp + progress.timestamp_offset;
-    retained_units_.add_unit(std::move(*unit), progress);
+    retained_units_.add_unit(std::move(*unit), progress, arrival);
   }
   retained_units_.apply_progress(message);
   for (const Source source : all_sources) {

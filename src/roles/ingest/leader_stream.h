@@ -35,9 +35,7 @@ class LeaderStream {
   void record_new_input() { has_new_input_ = true; }
   /// See OpenInput::is_probe.
   void mark_as_probe() { is_probe_ = true; }
-  /// See OpenInput::is_delay_enforced.
-  void enforce_delay() { is_delay_enforced_ = true; }
-  void send_unit(Unit unit);
+  void send_unit(Unit unit, const ArrivalStamp& arrival);
   /// Passes on a repeated unit if it is a frame from before the session's first in this incarnation, which
   /// the leader may need in order to decode that one.
   void forward_reference(const Unit& unit);
@@ -113,12 +111,13 @@ class LeaderStream {
     uint64_t sequence = 0;
     Instant time;
     SourceTime timestamp;
+    ArrivalStamp arrival;
   };
 
   void send_to_leader(const InputUnit& message);
   void flush_messages();
   /// `unit` must be in the window.
-  Duration get_age(const Unit& unit) const;
+  const UnitTime& get_unit_time(const Unit& unit) const;
   void send_suspension(const PerSource<uint64_t>& end_sequence, const std::string& reason);
 
   const Runtime& runtime_;
@@ -131,7 +130,6 @@ class LeaderStream {
   bool is_resumption_pending_;
   bool has_new_input_ = false;
   bool is_probe_ = false;
-  bool is_delay_enforced_ = false;
   Link* link_ = nullptr;
   UnitWindow window_;
   RetainedUnits retained_units_;

@@ -131,7 +131,8 @@ void PublisherConnection::handle_message(PublishUnit&& message) {
     return update_reading();
   }
   if (may_have_waited) context_.overload.record_progress(context_.directory.get_self_id());
-  stream_->send_unit(std::move(message.unit));
+  stream_->send_unit(std::move(message.unit),
+                     {context_.clocks.read_own_clock(), access_.is_delay_enforced()});
   update_reading();
 }
 
@@ -189,7 +190,6 @@ void PublisherConnection::attach_channel(ChannelId channel) {
   set_state(State::awaiting_leader);
   stream_.emplace(context_.runtime, channel, request_, is_backup_, is_continuation_);
   if (conflict_) stream_->mark_as_probe();
-  if (access_.is_delay_enforced()) stream_->enforce_delay();
   outage_monitor_.record_progress(context_.runtime.get_observed_time());
   context_.connections_by_channel.emplace(channel, id_);
   context_.leaders.track_channel(channel);

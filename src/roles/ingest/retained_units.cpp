@@ -4,7 +4,7 @@
 
 namespace tracksplit {
 
-void RetainedUnits::add_unit(Unit unit, const PublishProgress& progress) {
+void RetainedUnits::add_unit(Unit unit, const PublishProgress& progress, const ArrivalStamp& arrival) {
   const auto contains_unit = [&](const RejectedRange& range) {
     return range.source == unit.source && range.first_sequence <= unit.sequence &&
            unit.sequence < range.end_sequence;
@@ -13,6 +13,7 @@ void RetainedUnits::add_unit(Unit unit, const PublishProgress& progress) {
   timestamp_offset_ = progress.timestamp_offset;
   payload_size_ += unit.payload.size();
   units_.push_back(std::move(unit));
+  arrivals_.push_back(arrival);
 }
 
 void RetainedUnits::apply_progress(const InputProgress& message) {
@@ -20,7 +21,7 @@ void RetainedUnits::apply_progress(const InputProgress& message) {
   is_ended_ = message.progress.is_ended;
   // A connection has no unit before its first progress.
   if (!first_sequence_) first_sequence_ = end_sequence_;
-  for (; !units_.empty(); units_.pop_front()) {
+  for (; !units_.empty(); units_.pop_front(), arrivals_.pop_front()) {
     const Unit& unit = units_.front();
     if (unit.sequence >= message.replicated_end[unit.source] && payload_size_ <= max_size &&
         units_.size() <= max_unit_count && units_.back().timestamp - unit.timestamp <= max_duration)
@@ -46,7 +47,8 @@ CarriedUnits RetainedUnits::create_message(ChannelId channel, const PublisherSes
           .end_sequence = end_sequence_,
           .timestamp_offset = timestamp_offset_,
           .session_change = session_change_,
-          .is_ended = is_ended_};
+          .is_ended = is_ended_,
+          .arrivals = {arrivals_.begin(), arrivals_.end()}};
 }
 
 }  // namespace tracksplit

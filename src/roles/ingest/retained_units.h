@@ -18,13 +18,14 @@ class RetainedUnits {
   /// Call it before the first progress.
   void set_session_change(const SessionChange& change) { session_change_ = change; }
   /// `progress` has settled `unit`. Call it in log order.
-  void add_unit(Unit unit, const PublishProgress& progress);
+  void add_unit(Unit unit, const PublishProgress& progress, const ArrivalStamp& arrival = {});
   /// Call it after add_unit for the units that `message` has settled.
   void apply_progress(const InputProgress& message);
   CarriedUnits create_message(ChannelId channel, const PublisherSession& session) const;
 
  private:
   std::deque<Unit> units_;
+  std::deque<ArrivalStamp> arrivals_;
   size_t payload_size_ = 0;
   std::vector<RejectedRange> rejected_;
   /// See CarriedUnits.

@@ -60,7 +60,8 @@ void append_connection(const CarriedSession& session, const CarriedUnits& messag
   for (const Source source : all_sources) {
     if (input.sources[source].next_sequence < message.first_sequence[source]) return;
   }
-  for (Unit unit : message.units) {
+  for (size_t index = 0; index < message.units.size(); ++index) {
+    Unit unit = message.units[index];
     if (unit.source > Source::audio) return;
     const uint64_t next_sequence = input.sources[unit.source].next_sequence;
     if (unit.sequence < next_sequence) continue;
@@ -72,7 +73,8 @@ void append_connection(const CarriedSession& session, const CarriedUnits& messag
       return;
     auto& window = units[unit.source];
     input.apply_record(UnitRecord{window.get_end(), unit});
-    window.push_back({std::move(unit), next_index++});
+    const ArrivalStamp arrival = index < message.arrivals.size() ? message.arrivals[index] : ArrivalStamp{};
+    window.push_back({std::move(unit), next_index++, arrival});
     skip_rejected_units(session, input);
   }
 }
@@ -132,9 +134,9 @@ std::vector<UnitRecord> list_carried_records(const CarriedUnitList& carried, con
     const bool is_video = units.video.contains(next.video) && units.video[next.video].index == index;
     const Source source = is_video ? Source::video : Source::audio;
     if (!units[source].contains(next[source])) return records;
-    const Unit& unit = units[source][next[source]].unit;
+    const auto& [unit, unit_index, arrival] = units[source][next[source]];
     if (unit.timestamp > last_timestamps[source]) return records;
-    records.push_back({next[source]++, unit});
+    records.push_back({next[source]++, unit, arrival});
   }
 }
 

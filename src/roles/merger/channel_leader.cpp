@@ -19,18 +19,17 @@ void sample_record(ChannelId channel, const MergeState& state, const Record& rec
 
 }  // namespace
 
-ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, PlayoutClock& clock,
+ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, NodeClocks& clocks,
                              MergeState state, std::function<void()> request_flush)
     : runtime_(context.runtime),
       replica_(driver.get_replica()),
-      clock_(clock),
       state_(std::move(state)),
       inherited_index_(driver.get_log().get_last_index()),
       delayed_output_count_(count_delayed_outputs(state_.get_config())),
       output_meter_(state_.get_config().request, context.histograms),
       attribution_(state_, context.late_frames),
-      outputs_(runtime_, driver.get_log(), driver.get_work_budget(), clock,
-               state_.get_outputs().last_join_bundle, std::move(request_flush)),
+      outputs_(runtime_, driver.get_log(), driver.get_work_budget(), clocks,
+               {.input = state_.get_input(), .outputs = state_.get_outputs()}, std::move(request_flush)),
       leases_(context, driver.get_work_budget(), driver.get_log().get_channel(), replica_.get_term(), state_,
               [this](Record record) { append(std::move(record)); }),
       input_(
@@ -90,23 +89,12 @@ void ChannelLeader::prefetch(const ChannelAccess& access, size_t depth) const {
 }
 
 void ChannelLeader::append(Record record) {
-  std::optional<Duration> age;
-  std::optional<ArrivalRecord> arrival;
-  if (const auto* logged = std::get_if<UnitRecord>(&record);
-      logged != nullptr && state_.get_config().request.playout_delay > 0us) {
-    age = input_.find_enforced_age();
-    arrival = arrival_meter_.measure_shift(state_.get_input(), logged->unit,
-                                           age ? std::optional(runtime_.now() - *age) : std::nullopt,
-                                           clock_.get_last_unit_time());
-  }
-  clock_.observe_record(state_.get_config(), record, runtime_.now(), age);
   // A unit's commit delays only its acknowledgement, so it may be batched. A decision needs a commit only if
   // it releases a bundle.
   if (const auto* logged = std::get_if<UnitRecord>(&record)) {
     output_meter_.observe_unit(logged->unit, runtime_.now());
     if (has_undelayed_output()) attribution_.observe_unit(logged->unit, input_.get_ingest(), runtime_.now());
-  } else if (!std::holds_alternative<DecisionRecord>(record) &&
-             !std::holds_alternative<ArrivalRecord>(record)) {
+  } else if (!std::holds_alternative<DecisionRecord>(record)) {
     if (std::holds_alternative<TimestampOffsetRecord>(record)) attribution_.restart_baselines();
     replica_.request_commit();
   }
@@ -115,8 +103,6 @@ void ChannelLeader::append(Record record) {
   const LogEntry entry{replica_.get_term(), std::move(record)};
   replica_.append(entry);
   apply_record(entry.record);
-  // A log that had the record but lacked its unit would make the earlier units seem older.
-  if (arrival) append(*arrival);
 }
 
 void ChannelLeader::apply_replica_entries() {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "roles/merger/arrival_meter.h"
 #include "roles/merger/frame_retention.h"
 #include "roles/merger/input_stream.h"
 #include "roles/merger/lease_driver.h"
@@ -24,7 +23,7 @@ struct ChannelAccess {
 class ChannelLeader {
  public:
   /// `state` has applied the whole log of `driver`.
-  ChannelLeader(LeaseContext& context, ReplicaDriver& driver, PlayoutClock& clock, MergeState state,
+  ChannelLeader(LeaseContext& context, ReplicaDriver& driver, NodeClocks& clocks, MergeState state,
                 std::function<void()> request_flush);
 
   const MergeState& get_state() const { return state_; }
@@ -66,7 +65,6 @@ class ChannelLeader {
 
   Runtime& runtime_;
   Replica& replica_;
-  PlayoutClock& clock_;
   MergeState state_;
   /// The last entry that was applied before this object existed.
   LogIndex inherited_index_;
@@ -83,7 +81,6 @@ class ChannelLeader {
   OutputStreams outputs_;
   LeaseDriver leases_;
   InputStream input_;
-  ArrivalMeter arrival_meter_;
 };
 
 }  // namespace tracksplit

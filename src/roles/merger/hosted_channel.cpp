@@ -5,6 +5,7 @@
 
 #include <ranges>
 
+#include "base/core/output_delay.h"
 #include "channel/replication/quorum.h"
 
 namespace tracksplit {
@@ -51,35 +52,18 @@ void HostedChannel::update_entry(const ChannelEntry& entry) {
   if (leader_ != nullptr) leader_->follow_entry(entry);
 }
 
-void HostedChannel::observe_arrivals(const Append& message) {
-  const ReplicaLog& log = replica_.get_log();
-  if (!clock_.is_needed(log.get_config())) return;
-  const Instant now = replica_context_.runtime.now();
-  LogIndex index = message.suffix.previous.index;
-  for (const LogEntry& entry : decode_entries(message.suffix.entries)) {
-    ++index;
-    const bool is_known = index <= log.get_commit_index() ||
-                          (index <= log.get_last_index() && log.get_entry_term(index) == entry.term);
-    if (is_known) continue;
-    // An entry that is already committed is part of a backlog. Only the leader knows where a unit has waited.
-    index <= message.commit_index ? clock_.observe_old_record(entry.record, now)
-                                  : clock_.observe_record(log.get_config(), entry.record, now, 0us);
-  }
-}
-
-void HostedChannel::report_arrivals(NodeId peer) {
-  const ReplicaLog& log = replica_.get_log();
-  if (log.get_config().request.playout_delay == 0us) return;
-  Link* link = replica_context_.peers.get_link(peer);
-  if (link == nullptr || !link->is_up()) return;
-  link->send(ArrivalReport{get_id(), clock_.list_bounds(log, replica_context_.runtime.now())});
+void HostedChannel::relay_clocks(NodeId peer) {
+  const ChannelConfig& config = replica_.get_log().get_config();
+  const Duration delay = compute_max_viewer_delay(config);
+  Link* link = delay > 0us ? replica_context_.peers.get_link(peer) : nullptr;
+  if (link != nullptr && link->is_up())
+    link->send(RelayedClocks{replica_context_.clocks.list_readings(config.retention + delay)});
 }
 
 void HostedChannel::handle_carried_units(CarriedUnits message) {
   carried_units_deadline_ = replica_context_.runtime.get_observed_time() + default_timing.close_timeout;
   CarriedUnitList carried = carried_units_ != nullptr ? *carried_units_ : CarriedUnitList{};
   if (!add_carried_units(carried, std::move(message))) return;
-  clock_.observe_carried_units(replica_context_.runtime.now());
   set_carried_units(std::make_shared<CarriedUnitList>(std::move(carried)));
 }
 
@@ -144,8 +128,7 @@ void HostedChannel::continue_rebuild() {
     spdlog::info("elected as leader: channel={:?} incarnation={} term={}", get_name(), to_integer(get_id()),
                  led_term_);
     logged_membership_ = log.get_membership();
-    clock_.infer_arrivals(log, &rebuild_->get_state().get_input(), replica_context_.runtime.now());
-    leader_ = std::make_unique<ChannelLeader>(lease_context_, driver_, clock_,
+    leader_ = std::make_unique<ChannelLeader>(lease_context_, driver_, replica_context_.clocks,
                                               std::move(rebuild_->get_state()), handlers_.request_flush);
     rebuild_ = nullptr;
     leader_->get_outputs().set_carried_units(carried_units_);
@@ -177,10 +160,6 @@ HostedChannel::FlushResult HostedChannel::flush() {
   FlushResult result;
   if (!replica_.has_live_leader()) driver_.run_step([this] { replica_.count_votes(); });
   if (leader_ == nullptr && replica_.is_leader()) continue_rebuild();
-  if (get_outputs() != nullptr && clock_.can_infer_more(driver_.get_log())) {
-    clock_.infer_arrivals(driver_.get_log(), leader_ != nullptr ? &leader_->get_state().get_input() : nullptr,
-                          replica_context_.runtime.now());
-  }
   if (leader_ != nullptr)
     result.is_throttled = !leader_->process_input(!replica_context_.store.is_congested());
   result.ticket = driver_.flush();
@@ -190,7 +169,11 @@ HostedChannel::FlushResult HostedChannel::flush() {
     leader_->publish_committed();
     if (!report_ || !report_->is_started) report_to_coordinator();
   }
-  is_last_copy_&& leader_ == nullptr ? publish_last_copy() : last_copy_.reset();
+  if (is_last_copy_ && leader_ == nullptr) {
+    publish_last_copy();
+  } else {
+    last_copy_.reset();
+  }
   timeline_reporter_.update_report(driver_.get_log(), directory_,
                                    replica_context_.runtime.get_observed_time(), handlers_.request_flush);
   if (replica_.has_live_leader() && !replica_.is_recovering()) {
@@ -233,9 +216,9 @@ void HostedChannel::publish_last_copy() {
   // A recovery fetches entries without a commit index.
   driver_.get_log().advance_commit_index(driver_.get_log().get_recorded_commit_index());
   if (last_copy_ == nullptr) {
-    clock_.infer_arrivals(driver_.get_log(), nullptr, replica_context_.runtime.now());
     last_copy_ = std::make_unique<LastCopyReader>(replica_context_.runtime, driver_.get_log(),
-                                                  driver_.get_work_budget(), clock_, handlers_.request_flush);
+                                                  driver_.get_work_budget(), replica_context_.clocks,
+                                                  handlers_.request_flush);
     last_copy_->get_outputs().set_carried_units(carried_units_);
   }
   if (!last_copy_->publish(*entry)) return;

@@ -46,23 +46,12 @@ class HostedChannel {
   }
   template <class Message>
   void handle_replication(NodeId peer, Message&& message) {
-    if constexpr (std::is_same_v<Message, Append>) observe_arrivals(message);
     if constexpr (std::is_same_v<Message, RecoveryQuery> || std::is_same_v<Message, VoteRequest>)
-      report_arrivals(peer);
+      relay_clocks(peer);
     if constexpr (std::is_same_v<Message, HistoryRequest>) {
       driver_.serve_history(peer, message);
-    } else if constexpr (std::is_same_v<Message, ArrivalReport>) {
-      clock_.add_bounds(message.bounds, replica_context_.runtime.now());
     } else {
-      const LogIndex last_index = replica_.get_log().get_last_index();
-      const LogIndex commit_index = replica_.get_commit_index();
       driver_.run_step([&] { replica_.handle_message(peer, std::forward<Message>(message)); });
-      // A recovery fetches entries too. Those that a leader appends here hold no unit.
-      const bool has_fetched = !std::is_same_v<Message, Append> && !replica_.is_leader() &&
-                               replica_.get_log().get_last_index() != last_index;
-      // The head of an ended or paused stream may have no unit, although the skipped history does.
-      const bool has_skipped = replica_.get_log().get_base_index() > commit_index;
-      if (has_fetched || has_skipped) clock_.observe_unknown_entries(replica_context_.runtime.now());
     }
     follow_role();
   }
@@ -93,9 +82,7 @@ class HostedChannel {
  private:
   const std::string& get_name() const { return replica_.get_log().get_config().request.name; }
   void log_membership_change();
-  void observe_arrivals(const Append& message);
-  /// `peer` may soon serve units whose arrival it has not observed.
-  void report_arrivals(NodeId peer);
+  void relay_clocks(NodeId peer);
   /// Stops the leader's work as soon as the replica no longer leads its term, before it can append again.
   void follow_role();
   void continue_rebuild();
@@ -112,7 +99,6 @@ class HostedChannel {
   Handlers handlers_;
   ReplicaDriver driver_;
   Replica& replica_ = driver_.get_replica();
-  PlayoutClock clock_{replica_context_.runtime.now()};
   bool is_stopping_ = false;
   bool is_last_copy_ = false;
   OrphanReporter orphan_reporter_;

@@ -191,7 +191,6 @@ void InputStream::open_input(Link& link, const OpenInput& message) {
       .link = &link,
       .stream = message.stream,
       .is_backup = message.is_backup,
-      .is_delay_enforced = message.is_delay_enforced,
       .requested_offset =
           std::clamp(session.timestamp_offset, -max_timestamp_magnitude, max_timestamp_magnitude),
       .reference_deadline = runtime_.now() + (message.has_timestamp_offset ? reference_timeout : 0us),
@@ -201,7 +200,7 @@ void InputStream::open_input(Link& link, const OpenInput& message) {
     previous_ = {previous->link, previous->stream, runtime_.now() + overlap_timeout};
     publisher_->next_sequence = previous->next_sequence;
     publisher_->waiting_units = std::move(previous->waiting_units);
-    publisher_->arrival_times = std::move(previous->arrival_times);
+    publisher_->arrivals = std::move(previous->arrivals);
     publisher_->waiting_suspensions = std::move(previous->waiting_suspensions);
   }
   queue_progress();
@@ -257,8 +256,7 @@ void InputStream::handle_message(Link& link, InputUnit message) {
   }
   ++next_sequence;
   publisher_->waiting_units.push_back(std::move(message.unit));
-  publisher_->arrival_times.push_back(runtime_.now() -
-                                      std::clamp<Duration>(message.age, 0us, publisher_timeout));
+  publisher_->arrivals.push_back(message.arrival);
 }
 
 void InputStream::handle_message(Link& link, const SuspendInput& message) {
@@ -317,7 +315,7 @@ void InputStream::admit_units() {
     takeover_.record_unit(units.front(), runtime_.get_observed_time());
     if (!admit_unit(std::move(units.front()))) return;
     units.pop_front();
-    publisher_->arrival_times.pop_front();
+    publisher_->arrivals.pop_front();
     log_due_suspensions();
   }
   if (units.empty() && publisher_->is_ending && !is_successor_waiting()) append_(EndRecord{});
@@ -482,7 +480,8 @@ bool InputStream::admit_unit(Unit unit) {
   last_unit_time_ = now;
   has_logged_unit_ = true;
   pause_timer_.record_unit();
-  append_(UnitRecord{state_.get_buffers().get_units()[source].get_end(), std::move(unit)});
+  append_(UnitRecord{state_.get_buffers().get_units()[source].get_end(), std::move(unit),
+                     publisher_->arrivals.front()});
   log_gap_of_other_source(source, timestamp, elapsed);
   return true;
 }

@@ -52,12 +52,6 @@ class InputStream {
   void describe_timeline(ChannelReport& report) const;
   bool has_publisher() const { return publisher_.has_value(); }
   NodeId get_ingest() const { return publisher_ ? publisher_->link->get_peer() : NodeId::none; }
-  /// If the playout delay is enforced, returns how long ago the unit that is being logged reached the ingest.
-  std::optional<Duration> find_enforced_age() const {
-    if (!publisher_ || !publisher_->is_delay_enforced || publisher_->arrival_times.empty())
-      return std::nullopt;
-    return runtime_.now() - publisher_->arrival_times.front();
-  }
   void prefetch_members() const {
     if (!publisher_) return;
     publisher_->waiting_units.prefetch_front();
@@ -69,7 +63,6 @@ class InputStream {
     Link* link = nullptr;
     StreamKey stream;
     bool is_backup = false;
-    bool is_delay_enforced = false;
     /// Applies only to a timeline without a floor.
     Duration requested_offset{};
     /// Until then the session's first unit waits for its references and for is_session_confirmed().
@@ -77,8 +70,7 @@ class InputStream {
     PerSource<uint64_t> next_sequence;
     std::optional<Instant> first_frame_deadline;
     SlidingWindow<Unit> waiting_units;
-    /// When each of them reached the ingest, at the latest.
-    SlidingWindow<Instant> arrival_times;
+    SlidingWindow<ArrivalStamp> arrivals;
     /// Each precedes the waiting unit with its index.
     SlidingWindow<std::pair<uint64_t, SuspensionRecord>> waiting_suspensions;
     bool is_ending = false;

@@ -11,10 +11,10 @@ namespace {
 /// publisher must first reconnect to another one.
 constexpr Duration report_timeout = 3s;
 
-BundleIndex find_join_bundle(const ReplicaLog& log) {
+ChannelSnapshot find_committed_snapshot(const ReplicaLog& log) {
   const auto index = log.find_checkpoint(std::numeric_limits<BundleIndex>::max(), log.get_commit_index());
-  if (!index || *index == LogIndex{}) return 0;
-  return decode<ChannelSnapshot>(log.get_checkpoint(*index).snapshot).outputs.last_join_bundle;
+  if (!index || *index == LogIndex{}) return {};
+  return decode<ChannelSnapshot>(log.get_checkpoint(*index).snapshot);
 }
 
 PerSource<std::optional<SourceTime>> find_checkpoint_timestamps(const ReplicaLog& log) {
@@ -26,12 +26,12 @@ PerSource<std::optional<SourceTime>> find_checkpoint_timestamps(const ReplicaLog
 
 }  // namespace
 
-LastCopyReader::LastCopyReader(Runtime& runtime, const StoredLog& log, WorkBudget& budget,
-                               const PlayoutClock& clock, std::function<void()> request_flush)
+LastCopyReader::LastCopyReader(Runtime& runtime, const StoredLog& log, WorkBudget& budget, NodeClocks& clocks,
+                               std::function<void()> request_flush)
     : runtime_(runtime),
       log_(log),
       request_flush_(std::move(request_flush)),
-      outputs_(runtime, log, budget, clock, find_join_bundle(log), request_flush_),
+      outputs_(runtime, log, budget, clocks, find_committed_snapshot(log), request_flush_),
       last_entry_(log.get_last_entry()),
       next_index_(log.find_salvage_base() + 1) {}
 
@@ -44,6 +44,8 @@ void LastCopyReader::read_next_chunk() {
               for (const LogEntry& entry : decode_entries(suffix.entries)) {
                 if (std::holds_alternative<EndRecord>(entry.record)) end_entry_ = {entry.term, next_index_};
                 ++next_index_;
+                if (const auto* record = std::get_if<UnitRecord>(&entry.record))
+                  stamps_.add_unit(record->unit, record->arrival);
                 if (frames_.add_record(log_.get_config(), {}, entry.record)) continue;
                 if (const auto* record = std::get_if<UnitRecord>(&entry.record))
                   packets_.push_back(record->unit);
@@ -75,6 +77,7 @@ bool LastCopyReader::publish(const ChannelEntry& entry) {
       if (!is_reading_) read_next_chunk();
       return false;
     }
+    for (const auto& [position, frame] : frames_.get_frames()) stamps_.add_unit(frame.unit, frame.arrival);
     std::vector<Unit> units = std::exchange(frames_, {}).list_last_frames();
     std::ranges::move(std::exchange(packets_, {}), std::back_inserter(units));
     last_timestamps_ = find_checkpoint_timestamps(log_);
@@ -85,8 +88,8 @@ bool LastCopyReader::publish(const ChannelEntry& entry) {
         ProvisionalSalvageId{to_integer(last.term), to_integer(last.index)}.get_first_bundle();
     // An intact copy pairs the last units before the damage differently.
     const auto build_releases = has_damage_ ? build_salvage_prefix : build_salvage;
-    salvage_ = {build_releases(log_.get_config(), units, first_salvage_bundle),
-                build_releases(log_.get_config(), units, start), start};
+    salvage_ = {stamps_.stamp_releases(build_releases(log_.get_config(), units, first_salvage_bundle)),
+                stamps_.stamp_releases(build_releases(log_.get_config(), units, start)), start};
   }
   salvage_->is_provisional = entry.state == ChannelState::live && is_last_copy_provisional(entry);
   const EndRelease end{entry.is_interrupted && !has_stream_end_};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/core/lifetime.h"
+#include "channel/merge/salvage_stamps.h"
 #include "protocol/stored/directory_entries.h"
 #include "roles/merger/output_streams.h"
 
@@ -10,7 +11,7 @@ namespace tracksplit {
 /// index, so it writes and decides nothing: viewers get the committed bundles, and the rest as salvage.
 class LastCopyReader {
  public:
-  LastCopyReader(Runtime& runtime, const StoredLog& log, WorkBudget& budget, const PlayoutClock& clock,
+  LastCopyReader(Runtime& runtime, const StoredLog& log, WorkBudget& budget, NodeClocks& clocks,
                  std::function<void()> request_flush);
 
   OutputStreams& get_outputs() { return outputs_; }
@@ -48,6 +49,7 @@ class LastCopyReader {
   bool has_carried_end_ = false;
   EntryId end_entry_;
   FrameLoader frames_;
+  SalvageStamps stamps_;
   std::vector<Unit> packets_;
   std::optional<Salvage> salvage_;
   /// Valid with `salvage_`.

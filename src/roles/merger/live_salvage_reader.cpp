@@ -67,6 +67,10 @@ bool LiveSalvageReader::read_units() {
     }
     frames_ = {};
     if (carried_units_ != nullptr && next_index_ > log_.get_last_index()) add_carried_units();
+    for (const Source source : all_sources) {
+      for (Position position = units_[source].get_first(); position < units_[source].get_end(); ++position)
+        stamps_.add_unit(units_[source][position].unit, units_[source][position].arrival);
+    }
     remaining_ = find_remaining_units(progress_, std::exchange(units_, {}), gap_until_, origin_);
     log_state_ = get_log_state();
   }
@@ -106,7 +110,7 @@ void LiveSalvageReader::add_entries(const EncodedEntries& entries) {
     const auto* record = std::get_if<UnitRecord>(&entry.record);
     if (!frames_.add_record(log_.get_config(), index, entry.record) && record != nullptr &&
         record->position == units_.audio.get_end())
-      units_.audio.push_back({record->unit, index});
+      units_.audio.push_back({record->unit, index, record->arrival});
   }
 }
 
@@ -123,8 +127,8 @@ const std::vector<Release>& LiveSalvageReader::get_salvage(uint64_t unit_count) 
   std::vector<Unit> units = remaining_->references;
   std::ranges::copy(std::span(remaining_->units).first(available_count), std::back_inserter(units));
   const BundleIndex start = LiveSalvageId{origin_, unit_count}.get_first_bundle();
-  return salvage_ = available_count == unit_count ? build_salvage(log_.get_config(), units, start)
-                                                  : build_salvage_prefix(log_.get_config(), units, start);
+  const auto build_releases = available_count == unit_count ? build_salvage : build_salvage_prefix;
+  return salvage_ = stamps_.stamp_releases(build_releases(log_.get_config(), units, start));
 }
 
 std::vector<Unit> LiveSalvageReader::list_extension_units(size_t first_index, size_t end_index) const {
@@ -138,16 +142,16 @@ std::vector<Unit> LiveSalvageReader::list_extension_units(size_t first_index, si
 
 std::vector<Release> LiveSalvageReader::build_tail(const SalvageTailId& id) const {
   if (id.previous_unit_count >= id.unit_count || id.unit_count > remaining_->units.size()) return {};
-  return build_salvage_tail(log_.get_config(), list_extension_units(id.previous_unit_count, id.unit_count),
-                            id.get_first_bundle());
+  return stamps_.stamp_releases(build_salvage_tail(
+      log_.get_config(), list_extension_units(id.previous_unit_count, id.unit_count), id.get_first_bundle()));
 }
 
 std::vector<Release> LiveSalvageReader::build_extension(uint64_t unit_count, BundleIndex start,
                                                         bool is_final) const {
   const size_t logged_count = remaining_->units.size();
   if (unit_count >= logged_count || logged_count > LiveSalvageId::max_unit_count) return {};
-  return (is_final || has_ended() ? build_salvage : build_salvage_prefix)(
-      log_.get_config(), list_extension_units(unit_count, logged_count), start);
+  return stamps_.stamp_releases((is_final || has_ended() ? build_salvage : build_salvage_prefix)(
+      log_.get_config(), list_extension_units(unit_count, logged_count), start));
 }
 
 BundleIndex LiveSalvageReader::find_tail_start(uint64_t unit_count) const {

@@ -3,6 +3,7 @@
 #include "base/core/lifetime.h"
 #include "channel/merge/frame_loader.h"
 #include "channel/merge/salvage.h"
+#include "channel/merge/salvage_stamps.h"
 #include "channel/replication/stored_log.h"
 #include "protocol/peer/live_salvage.h"
 #include "roles/merger/carried_units.h"
@@ -67,6 +68,7 @@ class LiveSalvageReader {
   OutputProgress progress_;
   UnitWindows units_;
   FrameLoader frames_;
+  SalvageStamps stamps_;
   PerSource<SourceTime> gap_until_;
   LogIndex next_index_{1};
   bool is_reading_ = false;

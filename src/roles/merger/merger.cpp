@@ -276,8 +276,9 @@ class Merger::Impl {
     if (is_known) return;
     if (link.get_peer_role() == Role::merger) {
       is_known = dispatch_frame<VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer,
-                                RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply, ArrivalReport>(
+                                RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply>(
                      frame, [&](auto message) { handle_replication(link.get_peer(), std::move(message)); }) ||
+                 dispatch_frame<RelayedClocks>(frame, [&](const auto& message) { handle_clocks(message); }) ||
                  dispatch_frame<CarriedUnits, FetchCarriedUnits>(
                      frame, [&](auto message) { handle_stream(link, std::move(message)); });
     } else if (ProcessorPool* pool = find_pool(link)) {
@@ -287,8 +288,8 @@ class Merger::Impl {
           dispatch_frame<ProcessorLoad>(frame, [&](auto load) { pool->handle_load(link.get_peer(), load); });
     } else {
       is_known = dispatch_frame<OpenInput, ReferenceFrame, InterruptedSession, CarriedUnits, SuspendInput,
-                                InputDeferred, MergerCutoff, EndInput, Subscribe, ReportAudience, CloseStream,
-                                WatchLeader, UnwatchLeader>(
+                                InputDeferred, IngestClock, MergerCutoff, EndInput, Subscribe, ReportAudience,
+                                CloseStream, WatchLeader, UnwatchLeader>(
           frame, [&](auto message) { handle_stream(link, std::move(message)); });
     }
     if (!is_known && !directory_.serve_cached_view(link, frame)) link.handle_unknown_frame(frame);
@@ -364,6 +365,15 @@ class Merger::Impl {
   void handle_stream(Link& link, const FetchCarriedUnits& message) {
     if (const HostedChannel* channel = channels_.find_channel_for_update(message.channel))
       channel->send_carried_units(link);
+  }
+
+  void handle_stream(Link& link, const IngestClock& message) {
+    if (link.get_peer_role() == Role::ingest) replica_context_.clocks.add_measurement(message.reading);
+  }
+
+  void handle_clocks(const RelayedClocks& message) {
+    const Instant now = runtime_.read_clocks().monotonic_time;
+    for (const ClockReading& reading : message.readings) replica_context_.clocks.add_bound(reading, now);
   }
 
   void handle_stream(Link& link, const MergerCutoff& message) {

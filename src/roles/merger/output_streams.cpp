@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <bitset>
 
 #include "base/core/frame_samples.h"
 #include "base/core/output_delay.h"
@@ -16,23 +15,25 @@ constexpr size_t max_queued_size_for_replay = 1024 * 1024;
 /// A viewer that resumes after a failover is less far behind its delay. It must not wait.
 constexpr Duration max_live_lag = 5s;
 constexpr BundleIndex max_bundles_per_second = 120;
-/// Covers the way to the last edge of a relay tree.
-constexpr Duration delivery_margin = 500ms;
 /// The outputs of a channel, and its edges, can each have stopped at another bundle.
 constexpr size_t max_live_salvage_count = 2 * max_output_count;
 constexpr Duration interruption_timeout = default_timing.get_stall_timeout();
 constexpr size_t max_queued_size = 32 * 1024 * 1024;
 
+BundleIndex find_fastest_bundle(const OutputProgress& progress) {
+  if (progress.outputs.empty()) return 0;
+  return std::ranges::max(progress.outputs, {}, &OutputCursor::next_bundle).next_bundle;
+}
+
 }  // namespace
 
-OutputStreams::OutputStreams(Runtime& runtime, const StoredLog& log, WorkBudget& budget,
-                             const PlayoutClock& clock, BundleIndex last_join_bundle,
-                             std::function<void()> request_flush)
+OutputStreams::OutputStreams(Runtime& runtime, const StoredLog& log, WorkBudget& budget, NodeClocks& clocks,
+                             const ChannelSnapshot& start, std::function<void()> request_flush)
     : runtime_(runtime),
       log_(log),
       budget_(budget),
-      clock_(clock),
-      last_join_bundle_(last_join_bundle),
+      arrivals_(runtime, clocks, start.input.last_arrivals, find_fastest_bundle(start.outputs)),
+      last_join_bundle_(start.outputs.last_join_bundle),
       max_output_delay_(compute_max_output_delay(log.get_config())),
       max_viewer_delay_(compute_max_viewer_delay(log.get_config())),
       request_flush_(std::move(request_flush)) {}
@@ -54,9 +55,8 @@ OutputStreams::JoinPoint OutputStreams::find_delayed_join_point() const {
        index = log_.find_checkpoint(any_bundle, *index - 1)) {
     if (*index == LogIndex{}) return {};
     const auto snapshot = decode<ChannelSnapshot>(log_.get_checkpoint(*index).snapshot);
-    const std::optional<SourceTime> time = snapshot.input.find_last_timestamp();
     const auto is_due = [&](Duration delay) {
-      return time && clock_.compute_hold_time(*time, delay, runtime_.now()) == 0us;
+      return snapshot.input.find_last_timestamp() && arrivals_.is_due(snapshot.input.last_arrivals, delay);
     };
     if (is_due(playout_delay)) point.awaits_history = false;
     if (!log_.find_checkpoint(snapshot.outputs.last_join_bundle, *index)) break;
@@ -73,46 +73,6 @@ bool OutputStreams::update_join_point(Subscription& subscription) const {
   std::ranges::fill(subscription.next_audio, point.bundle);
   subscription.awaits_history = point.awaits_history;
   return !point.awaits_history;
-}
-
-LogIndex OutputStreams::find_publishable_index(LogIndex commit_index) const {
-  if (!clock_.is_catching_up(runtime_.now())) return commit_index;
-  uint64_t entry_start = uncommitted_.get_first();
-  for (uint64_t position = entry_start; position < uncommitted_.get_end(); ++position) {
-    const auto& [index, release] = uncommitted_[position];
-    if (index > commit_index) break;
-    if (index != uncommitted_[entry_start].first) entry_start = position;
-    const auto* video = std::get_if<VideoRelease>(&release);
-    if (video != nullptr && clock_.is_provisional(video->timestamp, runtime_.now()) &&
-        !has_urgent_release(entry_start))
-      return index - 1;
-  }
-  return commit_index;
-}
-
-bool OutputStreams::has_urgent_release(uint64_t position) const {
-  const ChannelConfig& config = log_.get_config();
-  const auto is_urgent = [&](SourceTime timestamp, Duration output_delay) {
-    return clock_.compute_hold_time(timestamp, config.request.playout_delay + output_delay, runtime_.now()) <=
-           delivery_margin;
-  };
-  // Only the first video release and the first one of each output matter.
-  bool has_video = false;
-  std::bitset<max_output_count> outputs;
-  for (; position < uncommitted_.get_end(); ++position) {
-    const Release& release = uncommitted_[position].second;
-    const auto* video = std::get_if<VideoRelease>(&release);
-    if (video != nullptr && !std::exchange(has_video, true) && is_urgent(video->timestamp, 0us)) return true;
-    const auto* audio = std::get_if<AudioRelease>(&release);
-    if (audio == nullptr || outputs[audio->output_index]) continue;
-    outputs.set(audio->output_index);
-    if (!audio->audio.packets.empty() &&
-        is_urgent(audio->audio.packets.front().unit.timestamp,
-                  compute_output_delay(config, config.outputs[audio->output_index])))
-      return true;
-    if (has_video && outputs.count() == config.outputs.size()) break;
-  }
-  return false;
 }
 
 void OutputStreams::open(Link& link, const Subscribe& request) {
@@ -157,7 +117,6 @@ uint32_t OutputStreams::count_viewers() const {
 }
 
 void OutputStreams::publish(LogIndex commit_index) {
-  commit_index = find_publishable_index(commit_index);
   for (Subscription& subscription : subscriptions_) {
     if (subscription.link->get_queued_size() > max_queued_size) subscription.is_live = false;
   }
@@ -225,12 +184,11 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
                                               &audio->audio});
   } else if (const auto* video = std::get_if<VideoRelease>(&release)) {
     if (!advance_cursor(video->bundle, subscription.next_video)) return;
-    const Duration delay = log_.get_config().request.playout_delay;
-    const bool has_held_picture = !video->held_picture.frames.empty();
+    std::optional<BundleArrival> arrival;
+    if (max_viewer_delay_ > 0us) arrival = arrivals_.describe_arrival(*video, max_viewer_delay_);
     link.send(VideoPartOf<const BundleVideo*>{
-        subscription.stream, video->bundle, video->is_join_point, video->is_private,
-        clock_.compute_hold_time(video->timestamp, delay, runtime_.now(), max_output_delay_),
-        has_held_picture ? &video->held_picture : &video->video});
+        subscription.stream, video->bundle, video->is_join_point, video->is_private, arrival,
+        video->held_picture.frames.empty() ? &video->video : &video->held_picture});
   } else {
     send_end(subscription, {.is_interrupted = std::get<EndRelease>(release).is_interrupted});
   }

@@ -3,9 +3,9 @@
 #include "adapters/links/link_pool.h"
 #include "channel/budget/work_budget.h"
 #include "protocol/peer/stream_messages.h"
+#include "roles/merger/arrival_converter.h"
 #include "roles/merger/live_salvage_reader.h"
 #include "roles/merger/log_replay.h"
-#include "roles/merger/playout_clock.h"
 
 namespace tracksplit {
 
@@ -25,9 +25,9 @@ struct Salvage {
 /// output, and returns to that whenever its link falls behind, so nothing is buffered per subscriber.
 class OutputStreams {
  public:
-  /// `last_join_bundle` is the latest join point among the entries whose releases are not enqueued.
-  OutputStreams(Runtime& runtime, const StoredLog& log, WorkBudget& budget, const PlayoutClock& clock,
-                BundleIndex last_join_bundle, std::function<void()> request_flush);
+  /// `start` has the input and the outputs after the entries whose releases are not enqueued.
+  OutputStreams(Runtime& runtime, const StoredLog& log, WorkBudget& budget, NodeClocks& clocks,
+                const ChannelSnapshot& start, std::function<void()> request_flush);
   /// Tells the subscribers to find the next leader.
   ~OutputStreams();
 
@@ -99,11 +99,6 @@ class OutputStreams {
   JoinPoint find_delayed_join_point() const;
   /// Returns false while `subscription` waits for a join point that is due.
   bool update_join_point(Subscription& subscription) const;
-  /// Returns the last entry whose releases are sent now. An edge cannot shorten a hold time, so a bundle
-  /// whose hold time is provisional waits here until it is almost due.
-  LogIndex find_publishable_index(LogIndex commit_index) const;
-  /// Whether a release at or after `position` of `uncommitted_` is almost due.
-  bool has_urgent_release(uint64_t position) const;
   void send(Subscription& subscription, const Release& release);
   void send_salvage(Subscription& subscription, const Salvage& salvage);
   /// Sends the subscription's range of a live salvage and `end`, once the log has been read.
@@ -119,7 +114,7 @@ class OutputStreams {
   Runtime& runtime_;
   const StoredLog& log_;
   WorkBudget& budget_;
-  const PlayoutClock& clock_;
+  ArrivalConverter arrivals_;
   /// Only committed entries advance it: another leader may decide the same bundle as no join point.
   BundleIndex last_join_bundle_;
   const Duration max_output_delay_;

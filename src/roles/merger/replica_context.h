@@ -1,5 +1,6 @@
 #pragma once
 
+#include "adapters/links/node_clocks.h"
 #include "roles/merger/live_load_meter.h"
 #include "roles/merger/peer_table.h"
 
@@ -12,6 +13,7 @@ struct ReplicaContext {
   PeerTable& peers;
   ReplicaEnvironment environment;
   LiveLoadMeter load_meter;
+  NodeClocks clocks{runtime};
 };
 
 }  // namespace tracksplit

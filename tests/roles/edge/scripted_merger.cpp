@@ -60,10 +60,11 @@ void ScriptedMerger::handle_message(Link& link, const Subscribe& request) {
   if (first < channel.first_retained_index) {
     return link.send(CloseStream{request.stream, {.code = ErrorCode::cursor_expired}});
   }
-  link.send(SubscribeAccepted{request.stream, first, MediaFormat::synthetic, ScriptedChannel::languages});
+  link.send(SubscribeAccepted{
+      request.stream, first, MediaFormat::synthetic, ScriptedChannel::languages, {}, 0, channel.hold_time});
   const bool is_cached = first + ScriptedChannel::cached_bundle_count > last_index;
   const Instant start_time = runtime_.now() + (is_cached ? 0us : channel.disk_read_time);
-  subscriptions_.push_back({link.get_id(), request, first, {first, first}, start_time});
+  subscriptions_.push_back({link.get_id(), request, first, {first, first}, start_time, channel.hold_time});
 }
 
 void ScriptedMerger::handle_message(Link& link, const CloseStream& close) {
@@ -79,7 +80,7 @@ void ScriptedMerger::send_live_salvage(Link& link, const Subscribe& request) {
   const bool is_tail = first >= SalvageTailId::first_bundle;
   const auto [origin, bundle_count] = is_tail ? LiveSalvageId{0, 1} : LiveSalvageId::decode_index(first);
   for (BundleIndex index = first; index < first + bundle_count; ++index) {
-    link.send(VideoPart{stream, index, true, false, 0us,
+    link.send(VideoPart{stream, index, true, false, std::nullopt,
                         ScriptedChannel::make_bundle(stream.channel, index, 0).video});
     for (size_t output = 0; output < ScriptedChannel::languages.size(); ++output) {
       link.send(AudioPart{stream, index, static_cast<uint8_t>(output),
@@ -125,8 +126,13 @@ bool ScriptedMerger::send_parts(Subscription& subscription) {
       const Bundle bundle =
           ScriptedChannel::make_bundle(stream.channel, index - channel.repeated_count, output);
       if (index == subscription.next_video) {
+        const ClockReading now{ClockId{to_integer(id_)}, runtime_.now().time_since_epoch()};
+        const BundleArrival arrival{
+            .send_time = now,
+            .unix_time = now.unix_time + channel.hold_time - subscription.playout_delay,
+            .is_delay_enforced = true};
         link->send(VideoPart{stream, subscription.next_video++, index % ScriptedChannel::join_interval == 0,
-                             channel.is_private, channel.hold_time, bundle.video});
+                             channel.is_private, arrival, bundle.video});
       }
       link->send(AudioPart{stream, index, static_cast<uint8_t>(output), bundle.audio});
     }

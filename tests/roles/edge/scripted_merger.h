@@ -36,6 +36,7 @@ struct ScriptedChannel {
   bool has_salvage_tail = false;
   bool is_private = false;
   bool announces_catch_up = false;
+  /// How long from now each further bundle is due. Its value at the subscription is the playout delay.
   Duration hold_time{};
   /// Delays the first part of a subscription that starts before the last cached_bundle_count bundles.
   Duration disk_read_time{};
@@ -56,6 +57,7 @@ class ScriptedMerger {
     BundleIndex next_video = 0;
     std::array<BundleIndex, 2> next_audio{};
     Instant start_time;
+    Duration playout_delay{};
     bool has_caught_up = false;
   };
 

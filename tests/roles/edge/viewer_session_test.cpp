@@ -532,32 +532,14 @@ TEST_P(SuccessorSessionTest, StreamContinuesIfOnlyACutOffBackupHasEnded) {
   EXPECT_EQ(watch_past_end(2).accepted_cursors.back(), (Cursor{ChannelId{20}, 0}));
 }
 
-class DelayedPredecessorTest : public ViewerSessionTest {
- protected:
-  /// The directory names one session for both incarnations. The successor's timestamps are later.
-  size_t count_early_bundles(Duration successor_offset) {
-    channel.hold_time = 10s;
-    const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 0}, .pin_incarnation = true});
-    simulation.run_for(1s);
-    add_channel(ChannelId{20}).hold_time = 1s;
-    for (auto& [id, entry] : view.channels) entry.session_id = 1;
-    view.channels.at(ChannelId{20}).timestamp_offset = successor_offset;
-    simulation.run_for(5s);
-    return recording.arrival_times.size();
-  }
-};
-INSTANTIATE_TEST_SUITE_P(, DelayedPredecessorTest, ProtocolFixture::list_protocols(),
-                         ProtocolFixture::get_name);
-
-TEST_P(DelayedPredecessorTest, BundlesAreReleasedNoLaterThanASuccessorWithTheSameOffset) {
-  view.channels.at(first_channel).timestamp_offset = 0us;
-  EXPECT_GT(count_early_bundles(0us), 0);
-}
-
-// A backup with higher sequence numbers may have taken the log over without a report.
-TEST_P(DelayedPredecessorTest, BundlesKeepTheirDelayIfTheSuccessorHasAnotherOffset) {
-  view.channels.at(first_channel).timestamp_offset = 0us;
-  EXPECT_EQ(count_early_bundles(1h), 0);
+TEST_P(ViewerSessionTest, SuccessorShortensNoDelayOfItsPredecessor) {
+  channel.hold_time = 10s;
+  const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 0}, .pin_incarnation = true});
+  simulation.run_for(1s);
+  add_channel(ChannelId{20}).hold_time = 1s;
+  for (auto& [id, entry] : view.channels) entry.session_id = 1;
+  simulation.run_for(5s);
+  EXPECT_THAT(recording.arrival_times, IsEmpty());
 }
 
 class OverlappingSuccessorTest : public ViewerSessionTest {

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "roles/merger/backlog_pacer.h"
-#include "roles/merger/playout_clock.h"
 
 namespace tracksplit {
 namespace {
@@ -73,20 +72,6 @@ TEST(BacklogPacer, AdmitsLessOfABacklogWhenStagesAreCostly) {
   };
   EXPECT_NEAR(count_admitted_in_one_second(1000), 250, 2);
   EXPECT_NEAR(count_admitted_in_one_second(4'000'000), 41, 2);
-}
-
-TEST(PlayoutClock, FollowsClockDriftOverHoursAndIgnoresJitter) {
-  const ChannelConfig config{.request = {.playout_delay = 800ms}};
-  for (const int drift_ppm : {-200, 200}) {
-    PlayoutClock clock;
-    for (int64_t index = 0; index < 3 * 3600 * 25; ++index) {
-      const Duration timestamp = index * 40ms;
-      const Instant due_time(1h + timestamp + timestamp * drift_ppm / 1'000'000);
-      clock.observe_record(config, UnitRecord{Position{}, make_frame(timestamp)}, due_time + index % 7 * 5ms);
-      const Duration hold_time = clock.compute_hold_time(SourceTime(timestamp), 800ms, due_time + 200ms);
-      ASSERT_LT(std::chrono::abs(hold_time - 600ms), 3ms) << "index=" << index;
-    }
-  }
 }
 
 }  // namespace

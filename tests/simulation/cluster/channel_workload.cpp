@@ -1,7 +1,6 @@
 #include "simulation/cluster/channel_workload.h"
 
 #include "base/core/check.h"
-#include "roles/merger/arrival_history.h"
 
 namespace tracksplit {
 namespace {
@@ -11,7 +10,7 @@ constexpr Duration max_healthy_gap = 200ms;
 /// A viewer's gap at a lost quorum is shorter.
 constexpr Duration min_available_time = 2s;
 /// The arrival jitter that a merger ignores, and the skew within a bundle.
-constexpr Duration playout_delay_tolerance = ArrivalHistory::jitter_tolerance + max_skew;
+constexpr Duration playout_delay_tolerance = max_skew;
 
 }  // namespace
 

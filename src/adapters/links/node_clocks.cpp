@@ -1,0 +1,71 @@
+#include "adapters/links/node_clocks.h"
+
+#include <algorithm>
+
+namespace tracksplit {
+namespace {
+
+/// Two monotonic clocks drift apart by at most one part in this many.
+constexpr int drift_divisor = 1000;
+
+}  // namespace
+
+Duration NodeClocks::Sample::compute_offset(Instant now) const {
+  return offset + std::chrono::abs(now - time) / drift_divisor;
+}
+
+Duration NodeClocks::Clock::compute_offset(Instant now) const {
+  return std::min(current.compute_offset(now), previous.compute_offset(now));
+}
+
+ClockReading NodeClocks::read_own_clock() {
+  const ClockSample sample = runtime_.read_clocks();
+  const Duration offset = sample.unix_time - sample.monotonic_time.time_since_epoch();
+  if (own_clock_ == ClockId::none || std::chrono::abs(offset - own_offset_) > max_ignored_step) {
+    own_clock_ = ClockId{runtime_.generate_random() | 1U};
+    own_offset_ = offset;
+  }
+  return {own_clock_, convert_to_unix_time(sample.monotonic_time)};
+}
+
+NodeClocks::Clock& NodeClocks::add_sample(const ClockReading& reading, Instant time) {
+  if (clocks_.size() == max_clock_count && !clocks_.contains(reading.clock)) {
+    clocks_.erase(
+        std::ranges::min_element(clocks_, {}, [](const auto& item) { return item.second.current.time; }));
+  }
+  const Sample sample{time.time_since_epoch() - reading.unix_time, time};
+  Clock& clock = clocks_.try_emplace(reading.clock, Clock{sample, sample, time}).first->second;
+  if (sample.offset < clock.current.compute_offset(time)) clock.current = sample;
+  return clock;
+}
+
+void NodeClocks::add_measurement(const ClockReading& reading) {
+  const Instant now = runtime_.read_clocks().monotonic_time;
+  Clock& clock = add_sample(reading, now);
+  if (now - clock.window_start_time < measurement_window) return;
+  clock = {.current = {now.time_since_epoch() - reading.unix_time, now},
+           .previous = clock.current,
+           .window_start_time = now};
+}
+
+void NodeClocks::add_bound(const ClockReading& reading, Instant time) {
+  if (reading.clock != ClockId::none) add_sample(reading, time);
+}
+
+Instant NodeClocks::convert_to_local_time(const ClockReading& reading, Instant receipt_time) {
+  if (reading.clock == ClockId::none) return receipt_time;
+  const Duration offset = add_sample(reading, receipt_time).compute_offset(runtime_.now());
+  return std::min(Instant(reading.unix_time + offset), receipt_time);
+}
+
+std::vector<ClockReading> NodeClocks::list_readings(Duration max_age) const {
+  const Instant now = runtime_.now();
+  std::vector<ClockReading> readings;
+  for (const auto& [id, clock] : clocks_) {
+    if (now - clock.current.time <= max_age)
+      readings.push_back({id, now.time_since_epoch() - clock.compute_offset(now)});
+  }
+  return readings;
+}
+
+}  // namespace tracksplit

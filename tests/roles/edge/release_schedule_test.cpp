@@ -1,0 +1,140 @@
+#include "roles/edge/release_schedule.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration playout_delay = 8s;
+constexpr Duration stream_duration = 20s;
+
+/// Consecutive bundles, `step` apart, whose units each last `duration`.
+struct BundleRun {
+  Duration start{};
+  Duration end = stream_duration;
+  Duration step = 20ms;
+  Duration duration = step;
+};
+
+struct ScheduleCase {
+  std::string name;
+  std::vector<BundleRun> runs;
+  std::function<Duration(Duration timestamp)> get_arrival_time;
+  /// From the arrival to the release.
+  Duration min_hold_time{};
+  /// Every bundle leaves at its timestamp plus the delay.
+  bool is_hidden = false;
+  bool is_delay_enforced = false;
+};
+
+Duration delay_by_stall(Duration timestamp) { return timestamp >= 3900ms && timestamp < 7s ? 7s : timestamp; }
+
+Duration delay_by_congestion(Duration timestamp) {
+  return timestamp >= 4s && timestamp < 8s ? std::min<Duration>(4s + (timestamp - 4s) * 10, 8s) : timestamp;
+}
+
+std::vector<ScheduleCase> list_cases() {
+  return {
+      {"Stall", {{}}, delay_by_stall, playout_delay / 2, true},
+      {"StallWithDroppedFrames",
+       {{0s, 4320ms, 40ms}, {4320ms, 7s}, {7s, stream_duration, 40ms}},
+       delay_by_stall,
+       playout_delay / 2,
+       true},
+      {"StallOfSlidesWithoutAudio", {{.step = 1s}}, delay_by_stall, playout_delay / 2, true},
+      {"Congestion", {{}}, delay_by_congestion, playout_delay / 2, true},
+      {"Jitter",
+       {{}},
+       [](Duration timestamp) { return timestamp + timestamp / 20ms % 7 * 2ms; },
+       playout_delay - 12ms,
+       true},
+      {"Pause",
+       {{}},
+       [](Duration timestamp) { return timestamp + (timestamp >= 4s ? 3s : 0s); },
+       playout_delay},
+      {"TimestampStepAfterAPause",
+       {{0s, 4400ms}, {7400ms}},
+       [](Duration timestamp) { return timestamp >= 4s && timestamp < 7s ? timestamp + 3s : timestamp; },
+       playout_delay},
+      {"SmallTimestampStepsAfterAPause",
+       {{0s, 5s}, {5s, 8200ms, 320ms, 20ms}, {8200ms}},
+       [](Duration timestamp) -> Duration {
+         if (timestamp < 4s || timestamp >= 8200ms) return timestamp;
+         return timestamp < 5s ? timestamp + 3s : 8s + (timestamp - 5s) / 16;
+       },
+       playout_delay},
+      {"BurstAfterALongPause",
+       {{}},
+       [](Duration timestamp) { return timestamp >= 4s && timestamp < 12s ? 12s : timestamp; },
+       playout_delay / 2},
+      {"BurstAtTheStart",
+       {{}},
+       [](Duration timestamp) { return std::max<Duration>(timestamp, 5s); },
+       playout_delay},
+      {"PublisherAtTwiceRealTime", {{}}, [](Duration timestamp) { return timestamp / 2; }, playout_delay},
+      {"StallUnderAnEnforcedDelay", {{}}, delay_by_stall, playout_delay, false, true},
+      {"CongestionUnderAnEnforcedDelay", {{}}, delay_by_congestion, playout_delay, false, true},
+  };
+}
+
+class ReleaseScheduleTest : public testing::TestWithParam<ScheduleCase> {};
+INSTANTIATE_TEST_SUITE_P(, ReleaseScheduleTest, testing::ValuesIn(list_cases()),
+                         [](const auto& info) { return info.param.name; });
+
+TEST_P(ReleaseScheduleTest, BundlesLeaveOnTime) {
+  const ScheduleCase& test_case = GetParam();
+  std::vector<ReleaseSchedule::Arrival> arrivals;
+  for (const BundleRun& run : test_case.runs) {
+    for (Duration timestamp = run.start; timestamp < run.end; timestamp += run.step) {
+      arrivals.push_back({Instant(test_case.get_arrival_time(timestamp)), test_case.is_delay_enforced,
+                          SourceTime(timestamp), run.duration});
+    }
+  }
+  ReleaseSchedule schedule(0, playout_delay);
+  size_t added_count = 0;
+  size_t released_count = 0;
+  for (Instant now; released_count < arrivals.size(); now += 1ms) {
+    for (; added_count < arrivals.size() && arrivals[added_count].time <= now; ++added_count)
+      schedule.add_bundle(arrivals[added_count], now);
+    for (; released_count < added_count && schedule.get_release_time(released_count, 0) <= now;
+         schedule.drop_bundles_before(++released_count)) {
+      const ReleaseSchedule::Arrival& arrival = arrivals[released_count];
+      const Duration timestamp = arrival.timestamp.time_since_epoch();
+      SCOPED_TRACE(testing::Message() << "timestamp_ms=" << timestamp / 1ms);
+      ASSERT_GE((now - arrival.time) / 1ms, test_case.min_hold_time / 1ms);
+      ASSERT_LE((now - arrival.time) / 1ms, playout_delay / 1ms);
+      if (!test_case.is_hidden) continue;
+      ASSERT_NEAR((now.time_since_epoch() - timestamp) / 1ms, playout_delay / 1ms, 12);
+    }
+  }
+}
+
+TEST(ReleaseSchedule, FollowsThePublishersClockOverHoursAndIgnoresJitter) {
+  for (const int drift_ppm : {-200, 200}) {
+    ReleaseSchedule schedule(0, 800ms);
+    const auto get_due_time = [&](int64_t index) {
+      return Instant(1h + index * 40ms + Duration(index * 40ms) * drift_ppm / 1'000'000);
+    };
+    for (int64_t index = 0; index < int64_t{3} * 3600 * 25; ++index) {
+      const Instant now = get_due_time(index) + index % 7 * 5ms;
+      schedule.add_bundle({now, false, SourceTime(index * 40ms), 40ms}, now);
+      if (index < 18) continue;
+      ASSERT_LT(std::chrono::abs(schedule.get_release_time(index - 18, 0) - get_due_time(index - 18) - 800ms),
+                3ms)
+          << "index=" << index;
+      schedule.drop_bundles_before(index - 18);
+    }
+  }
+}
+
+TEST(ReleaseSchedule, OutputDelayAddsToThePlayoutDelay) {
+  ReleaseSchedule schedule(7, 2s, {0s, 5s});
+  schedule.add_bundle({.time = Instant(10s)}, Instant(10s));
+  EXPECT_EQ(schedule.get_release_time(7, 0), Instant(12s));
+  EXPECT_EQ(schedule.get_release_time(7, 1), Instant(17s));
+}
+
+}  // namespace
+}  // namespace tracksplit
