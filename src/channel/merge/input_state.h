@@ -67,6 +67,9 @@ struct InputState {
   std::optional<SourceTime> find_last_timestamp() const {
     return std::max(sources.video.last_timestamp, sources.audio.last_timestamp);
   }
+  PerSource<uint64_t> get_next_sequences() const {
+    return {sources.video.next_sequence, sources.audio.next_sequence};
+  }
   bool has_replaced_session(uint64_t id) const;
   /// True if this log has certainly never held the session.
   bool is_session_unknown(uint64_t id) const;

@@ -22,10 +22,6 @@ void raise_sequences(PerSource<uint64_t>& sequences, const PerSource<uint64_t>& 
   for (const Source source : all_sources) sequences[source] = std::max(sequences[source], minimum[source]);
 }
 
-PerSource<uint64_t> get_next_sequences(const InputState& input) {
-  return {input.sources.video.next_sequence, input.sources.audio.next_sequence};
-}
-
 CarriedSession collect_session(const CarriedUnitList& carried, uint64_t session_id) {
   CarriedSession session;
   for (const CarriedUnits& message : carried) {
@@ -110,7 +106,7 @@ bool append_carried_units(const CarriedUnitList& carried, InputState input, LogI
       if (input.has_session_offset) append_connection(session, *message, input, next_index, units);
     }
     const CarriedUnits* successor = session.successor;
-    if (get_next_sequences(input) != session.end_sequence) return false;
+    if (input.get_next_sequences() != session.end_sequence) return false;
     if (successor == nullptr) return std::ranges::any_of(session.connections, &CarriedUnits::is_ended);
     if (input.has_replaced_session(successor->session_id)) return false;
     input.apply_record(SessionRecord{successor->session_id, successor->session_change->first_sequence});

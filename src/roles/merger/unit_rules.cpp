@@ -34,15 +34,20 @@ bool follows_suspension(const InputState& input, const Unit& unit) {
 }  // namespace
 
 Duration choose_timestamp_offset(const InputState& input, const Unit& first_unit, Duration requested_offset,
-                                 Duration idle_time) {
+                                 Duration idle_time, const Unit* second_unit) {
   const std::optional<SourceTime> end = find_timeline_end(input);
   if (!end) return requested_offset;
-  const SourceTime continued = first_unit.timestamp + input.timestamp_offset;
-  if (!is_late(input.sources[first_unit.source], continued) && continued >= *end - session_spacing &&
+  if (second_unit == nullptr) second_unit = &first_unit;
+  const auto would_be_late = [&](const Unit& unit) {
+    return is_late(input.sources[unit.source], unit.timestamp + input.timestamp_offset);
+  };
+  const SourceTime start = std::min(first_unit.timestamp, second_unit->timestamp);
+  const SourceTime continued = start + input.timestamp_offset;
+  if (!would_be_late(first_unit) && !would_be_late(*second_unit) && continued >= *end - session_spacing &&
       continued <= *end + std::min(idle_time + max_session_lead, max_timestamp_step)) {
     return input.timestamp_offset;
   }
-  return *end + session_spacing - first_unit.timestamp;
+  return *end + session_spacing - start;
 }
 
 std::optional<RejectReason> find_reject_reason(const InputState& input, const Unit& unit,

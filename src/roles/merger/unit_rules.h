@@ -15,9 +15,10 @@ inline constexpr Duration max_timestamp_step = 10s;
 
 /// Returns the offset for a session that starts with `first_unit`. It keeps the timeline increasing and
 /// without a jump when an encoder restarts; `requested_offset` applies if the channel has no unit yet.
-/// `idle_time` is the real time since the channel's last unit.
+/// `idle_time` is the real time since the channel's last unit. `second_unit`, if known, is the first of the
+/// other source.
 Duration choose_timestamp_offset(const InputState& input, const Unit& first_unit, Duration requested_offset,
-                                 Duration idle_time);
+                                 Duration idle_time, const Unit* second_unit = nullptr);
 
 /// `unit` has the session's offset applied. `tolerated_step` is how far it may be ahead of the channel.
 std::optional<RejectReason> find_reject_reason(const InputState& input, const Unit& unit,

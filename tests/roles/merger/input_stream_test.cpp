@@ -191,6 +191,47 @@ TEST_F(PausedInputTest, SourceStaysSilentAtALeaderChange) {
   expect_gap_after_leader_change();
 }
 
+TEST_F(PausedInputTest, AudioInBurstsWaitsThreeSecondsForItsVideo) {
+  Duration time{};
+  for (; time < 20s && get_input().sources.video.gap_until == SourceTime::min(); time += 350ms) {
+    for (Duration timestamp = time; timestamp < time + 350ms; timestamp += 50ms)
+      queue_unit(Source::audio, timestamp);
+    tick_for(350ms);
+  }
+  EXPECT_NEAR(time / 1ms, 3350, 350);
+}
+
+struct TakeoverCase {
+  Source first_source = Source::video;
+  /// The previous session has both sources up to 1 s.
+  PerSource<Duration> first_timestamps;
+  bool keeps_timestamps = false;
+};
+
+class TakeoverStartTest : public PausedInputTest, public testing::WithParamInterface<TakeoverCase> {};
+INSTANTIATE_TEST_SUITE_P(, TakeoverStartTest,
+                         testing::Values(TakeoverCase{Source::video, {1010ms, 990ms}},
+                                         TakeoverCase{Source::audio, {990ms, 1010ms}},
+                                         TakeoverCase{Source::video, {300ms, 0ms}},
+                                         TakeoverCase{Source::audio, {0ms, 300ms}},
+                                         TakeoverCase{Source::video, {1040ms, 1020ms}, true},
+                                         TakeoverCase{Source::audio, {1040ms, 1020ms}, true}));
+
+TEST_P(TakeoverStartTest, FirstUnitOfNeitherSourceIsLate) {
+  queue_unit(Source::audio, 1s);
+  send_frame(1s, unit_flags::keyframe);
+  input->close_all(link);
+  input->handle_message(link, OpenInput{.session = {.id = 2}});
+  next_sequence = {};
+  for (const Source source : {GetParam().first_source, get_other_source(GetParam().first_source)}) {
+    queue_unit(source, GetParam().first_timestamps[source], unit_flags::keyframe);
+    tick_for(150ms);
+  }
+  EXPECT_TRUE(get_input().rejected.empty());
+  EXPECT_EQ(get_input().get_next_sequences(), (PerSource<uint64_t>{1, 1}));
+  EXPECT_EQ(get_input().timestamp_offset == 0us, GetParam().keeps_timestamps);
+}
+
 /// A session replaces one that had both sources, and sends only video.
 class SingleSourceTakeoverTest : public PausedInputTest {
  protected:
