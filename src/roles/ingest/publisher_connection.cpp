@@ -17,17 +17,6 @@ constexpr int stream_counter_bit_count = 24;
 
 constexpr Duration request_timeout = default_timing.close_timeout;
 constexpr Duration idle_timeout = 6 * default_timing.close_timeout;
-/// The source time that an overloaded ingest reads per connection between two updates of its cutoff. Reading
-/// everything would make each iteration longer than the last, and the update too late.
-constexpr Duration max_read_duration = 4 * OverloadControl::update_interval;
-
-std::string explain_suspension(const Directory& directory, NodeId node) {
-  const NodeEntry* entry = directory.find_node(node);
-  return fmt::format(
-      "the cluster has lost capacity and suspends its lowest channels: node {:?} is overloaded",
-      entry == nullptr ? "" : entry->name);
-}
-
 }  // namespace
 
 PublisherConnection::PublisherConnection(IngestContext& context, ConnectionId id,
@@ -36,7 +25,7 @@ PublisherConnection::PublisherConnection(IngestContext& context, ConnectionId id
       id_(id),
       connection_(std::move(connection)),
       writer_(std::in_place, context, *connection_),
-      resolver_(context, request_, awaited_incarnation_,
+      resolver_(context, request_, backup_.get_awaited_incarnation(),
                 {.on_result = [this](const auto& result) { handle_resolution(result); },
                  .on_removal = [this](ChannelId channel) { handle_channel_removal(channel); }}),
       reservation_raiser_(context, rates_, access_,
@@ -68,7 +57,7 @@ void PublisherConnection::handle_frame(const Frame& frame) {
   if (state_ == State::leaving) {
     dispatch_frame<PublishUnit>(frame, [this](const PublishUnit& message) {
       if (!validator_.validate_fields(message.unit) && !validator_.append(message.unit))
-        keep_reference(message.unit);
+        handover_.keep_reference(message.unit);
     });
     return;
   }
@@ -81,6 +70,12 @@ void PublisherConnection::handle_frame(const Frame& frame) {
     reject_input({.code = ErrorCode::malformed_message,
                   .message = fmt::format("invalid message of type={}: {}", frame.type, error.what())});
   }
+}
+
+void PublisherConnection::handle_message(PublishAsWaitingBackup&& message) {
+  backup_.record_declaration(state_ == State::awaiting_request ? std::optional(message.awaited_incarnation)
+                                                               : std::nullopt);
+  if (stream_) stream_->record_new_input();
 }
 
 void PublisherConnection::handle_message(PublishRequest&& request) {
@@ -96,7 +91,7 @@ void PublisherConnection::handle_message(PublishRequest&& request) {
   }
   request_ = std::move(request);
   // Its request could start a new incarnation before the view shows that the awaited one has been ended.
-  if (awaited_incarnation_ != ChannelId::none && !is_resuming() && context_.directory.get_nodes().empty())
+  if (has_awaited_incarnation() && !is_resuming() && context_.directory.get_nodes().empty())
     return close_with_error({.code = ErrorCode::unavailable, .message = "this ingest has no directory yet"});
   if (const auto error = find_backup_refusal()) return close_with_error(*error);
   validator_ = UnitValidator(request_.channel.rates);
@@ -105,7 +100,7 @@ void PublisherConnection::handle_message(PublishRequest&& request) {
   if (is_resuming() && can_switch_ && context_.should_refuse_resumption(request_.session.resumed_incarnation))
     return close_with_error({.code = ErrorCode::unavailable, .message = "this ingest lacks CPU time"});
   set_state(State::resolving_channel);
-  resolver_.start_resolution(!is_backup_ && !is_continuation_);
+  resolver_.start_resolution(!is_backup() && !handover_.is_continuation());
 }
 
 void PublisherConnection::handle_message(PublishUnit&& message) {
@@ -121,36 +116,14 @@ void PublisherConnection::handle_message(PublishUnit&& message) {
   ++context_.counters.unit_count;
   context_.counters.payload_byte_count += message.unit.payload.size();
   if (!stream_->is_awaiting_progress()) outage_monitor_.record_progress(last_frame_time_);
-  keep_reference(message.unit);
-  const Instant now = context_.runtime.now();
-  const bool may_have_waited = context_.runtime.is_overrunning() || now < unread_backlog_end_time_;
-  read_delay_ = now - arrivals_.estimate_arrival(message.unit, now, may_have_waited);
-  if (context_.runtime.is_overrunning()) read_durations_[message.unit.source] += message.unit.get_duration();
-  if (!resume_at(message.unit)) {
+  handover_.keep_reference(message.unit);
+  if (pacer_->admit_unit(message.unit)) {
+    stream_->send_unit(std::move(message.unit),
+                       {context_.clocks.read_own_clock(), access_.is_delay_enforced()});
+  } else {
     stream_->discard_unit(message.unit);
-    return update_reading();
   }
-  if (may_have_waited) context_.overload.record_progress(context_.directory.get_self_id());
-  stream_->send_unit(std::move(message.unit),
-                     {context_.clocks.read_own_clock(), access_.is_delay_enforced()});
   update_reading();
-}
-
-bool PublisherConnection::resume_at(const Unit& unit) {
-  suspension_.record_arrival(unit.timestamp, context_.runtime.now());
-  if (!suspension_.is_active()) return true;
-  const bool can_start =
-      unit.source == Source::video ? unit.has_flag(unit_flags::keyframe) : arrivals_.is_video_silent();
-  if (!can_start || !suspension_.try_resume(read_delay_, context_.runtime.now())) return false;
-  unread_backlog_end_time_ = {};
-  stream_->report_suspension("");
-  send(ChannelSuspension{});
-  return true;
-}
-
-void PublisherConnection::keep_reference(const Unit& unit) {
-  if (unit.source == Source::video)
-    references_->add_frame(unit, get_video_history_duration(request_.channel.format));
 }
 
 void PublisherConnection::handle_message(PublishEnd&&) {
@@ -166,7 +139,7 @@ void PublisherConnection::handle_resolution(const std::variant<ChannelId, Error>
 
 std::optional<Error> PublisherConnection::find_backup_refusal() const {
   if (is_resuming()) return std::nullopt;
-  return check_awaited_broadcast(context_.directory, request_.channel, awaited_incarnation_);
+  return check_awaited_broadcast(context_.directory, request_.channel, backup_.get_awaited_incarnation());
 }
 
 void PublisherConnection::handle_channel_removal(ChannelId channel) {
@@ -188,7 +161,8 @@ void PublisherConnection::attach_channel(ChannelId channel) {
       return report_conflict();
   }
   set_state(State::awaiting_leader);
-  stream_.emplace(context_.runtime, channel, request_, is_backup_, is_continuation_);
+  stream_.emplace(context_.runtime, channel, request_, is_backup(), handover_.is_continuation());
+  pacer_.emplace(context_, *stream_, [this](const ChannelSuspension& suspension) { send(suspension); });
   if (conflict_) stream_->mark_as_probe();
   outage_monitor_.record_progress(context_.runtime.get_observed_time());
   context_.connections_by_channel.emplace(channel, id_);
@@ -204,32 +178,22 @@ void PublisherConnection::report_conflict() {
 
 void PublisherConnection::detach_channel(bool has_quorum) {
   if (!stream_) return;
-  if (state_ == State::accepted && context_.directory.find_channel(stream_->get_key().channel) != nullptr) {
-    context_.rates_by_channel[stream_->get_key().channel] = rates_;
-    if (has_quorum) context_.carrier.keep_units(stream_->list_forwarded_units());
-  }
-  // The ingest of an earlier connection may have failed without this report.
-  TimelineEnd acknowledged_end{stream_->get_acknowledged_timestamps()};
-  if (is_resuming()) acknowledged_end.merge_from({request_.acknowledged_timestamps});
-  if (acknowledged_end != TimelineEnd{})
-    context_.directory.report_timeline_end(stream_->get_key().channel, acknowledged_end);
+  const bool was_publishing =
+      state_ == State::accepted && context_.directory.find_channel(stream_->get_key().channel) != nullptr;
+  if (was_publishing) context_.rates_by_channel[stream_->get_key().channel] = rates_;
+  handover_.record_detachment(*stream_, was_publishing && has_quorum);
   stream_->close(true);
-  forwarded_end_ = stream_->get_forwarded_end();
   const size_t erased_count = context_.connections_by_channel.erase({stream_->get_key().channel, id_});
   TRACKSPLIT_CHECK(erased_count == 1);
   context_.leaders.untrack_channel(stream_->get_key().channel);
+  pacer_.reset();
   stream_.reset();
 }
 
 void PublisherConnection::handle_leader(Link& link) {
   ++context_.counters.stream_open_count;
   const uint64_t counter = ++stream_open_count_ % (uint64_t{1} << stream_counter_bit_count);
-  // A whole window at once could overload the new leader too.
-  if (const ChannelEntry* entry = context_.directory.find_channel(stream_->get_key().channel)) {
-    limiting_mergers_ = context_.overload.list_limiting_mergers(*entry, link.get_peer());
-    stream_->close(false);
-    pace_stream(link.get_peer());
-  }
+  pacer_->prepare_leader(link.get_peer());
   stream_->open(link, to_integer(id_) << stream_counter_bit_count | counter);
 }
 
@@ -242,15 +206,11 @@ bool PublisherConnection::is_current_stream(const StreamKey& key) const {
 void PublisherConnection::handle_message(const InputProgress& message) {
   if (!is_current_stream(message.stream)) return;
   const PublishProgress& progress = message.progress;
-  if (!stream_->is_answered()) {
-    context_.leaders.confirm_leader(message.stream.channel);
-    // The time that a failover takes says nothing about the capacity.
-    commit_meter_ = {};
-  }
+  if (!stream_->is_answered()) context_.leaders.confirm_leader(message.stream.channel);
+  pacer_->record_progress();
   outage_monitor_.record_progress(context_.runtime.get_observed_time());
   update_interruption();
   stream_->apply_progress(message);
-  for (const NodeId merger : limiting_mergers_) context_.overload.record_progress(merger);
   validator_.advance_to(progress.next_sequence);
 
   if (message.end_cause) end_cause_ = message.end_cause;
@@ -270,24 +230,24 @@ void PublisherConnection::handle_message(const InputProgress& message) {
     // The directory view was older when the request arrived.
     return close_with_error(*error);
   } else {
-    set_state(State::accepted);
-    if (const auto earlier = context_.rates_by_channel.find(message.stream.channel);
-        earlier != context_.rates_by_channel.end())
-      rates_.continue_from(earlier->second);
-    rates_.set_session(request_.session.id);
-    references_ = context_.references.get_references(request_.channel.name, message.stream.channel,
-                                                     request_.session.id);
-    send(PublishAccepted{message.stream.channel, progress});
-    if (message.suspension) {
-      suspension_.inherit(message.suspension->duration, context_.runtime.now());
-      stream_->report_suspension(message.suspension->reason);
-      send(ChannelSuspension{message.suspension->reason});
-    }
-    apply_overload_control();
+    accept_publisher(message);
   }
   if (pending_error_ && !stream_->has_unacknowledged_units()) return close_with_error(*pending_error_);
   if (progress.is_ended) return close();
   update_reading();
+}
+
+void PublisherConnection::accept_publisher(const InputProgress& message) {
+  const ChannelId channel = message.stream.channel;
+  set_state(State::accepted);
+  if (const auto earlier = context_.rates_by_channel.find(channel);
+      earlier != context_.rates_by_channel.end())
+    rates_.continue_from(earlier->second);
+  rates_.set_session(request_.session.id);
+  handover_.record_acceptance(channel);
+  send(PublishAccepted{channel, message.progress});
+  if (message.suspension) pacer_->inherit_suspension(*message.suspension);
+  apply_overload_control();
 }
 
 void PublisherConnection::handle_message(const InputOccupied& message) {
@@ -295,14 +255,10 @@ void PublisherConnection::handle_message(const InputOccupied& message) {
   stream_->close(false);
   context_.leaders.confirm_leader(message.stream.channel);
   outage_monitor_.record_progress(context_.runtime.get_observed_time());
-  if (!message.may_have_stopped) delay_report_time_ = context_.runtime.now();
+  if (!message.may_have_stopped) backup_.record_running_source(context_.runtime.now());
   if (state_ == State::awaiting_takeover && !message.is_takeover_near) return;
   set_state(State::awaiting_takeover);
-  if (!std::exchange(is_waiting_backup_, true) || awaited_incarnation_ != message.stream.channel) {
-    awaited_incarnation_ = message.stream.channel;
-    send(AwaitedIncarnation{awaited_incarnation_});
-  }
-  send(PublishWaiting{});
+  backup_.send_waiting(*writer_, message.stream.channel);
 }
 
 void PublisherConnection::handle_message(const SessionChange& message) {
@@ -331,7 +287,7 @@ void PublisherConnection::handle_channel_end(const Error& error) {
   }
   // A retry would continue the show without the operator's settings. The leader may know before this ingest.
   if (const Error operator_end = make_operator_end_error();
-      awaited_incarnation_ != ChannelId::none &&
+      has_awaited_incarnation() &&
       (error.message == operator_end.message || (entry != nullptr && entry->is_ended_by_operator)))
     return close_with_error(operator_end);
   // The directory still lists the previous stream as live; a new publisher gets a new incarnation after it.
@@ -355,10 +311,10 @@ void PublisherConnection::handle_tick() {
   if (stream_ && stream_->get_link() == nullptr) {
     if (Link* link = context_.leaders.find_leader_link(stream_->get_key().channel)) handle_leader(*link);
   }
-  if (stream_) report_deferred_units();
-  if (!is_closed()) report_takeover_delay();
+  if (pacer_) pacer_->report_deferred_units();
+  if (!is_closed() && state_ != State::accepted) backup_.send_delay_if_due(*writer_, context_.runtime.now());
   if (stream_) check_leader();
-  if (stream_ && state_ == State::accepted && !pending_error_) check_rates();
+  if (is_publishing() && !pending_error_) check_rates();
   if (!is_closed()) check_state_timeout();
   if (is_closed() || state_ == State::leaving) return;
   if (connection_->get_queued_size() > max_output_size) {
@@ -367,26 +323,6 @@ void PublisherConnection::handle_tick() {
          .message = fmt::format("over {} bytes of acknowledgements are unread", max_output_size)});
   }
   send_heartbeat();
-}
-
-void PublisherConnection::report_deferred_units() {
-  constexpr Duration interval = default_timing.silence_timeout;
-  const Instant now = context_.runtime.now();
-  if (!stream_->has_deferred_units() || stream_->count_units_in_flight() > 0) {
-    deferral_report_time_ = now;
-  } else if (now - deferral_report_time_ >= interval) {
-    deferral_report_time_ = now;
-    stream_->get_link()->send(InputDeferred{stream_->get_key()});
-  }
-}
-
-void PublisherConnection::report_takeover_delay() {
-  const Instant now = context_.runtime.now();
-  if (!is_waiting_backup_ || state_ == State::accepted || state_ == State::leaving ||
-      now - delay_report_time_ < default_timing.silence_timeout)
-    return;
-  delay_report_time_ = now;
-  send(PublishDelayed{});
 }
 
 void PublisherConnection::send_heartbeat() {
@@ -419,85 +355,12 @@ void PublisherConnection::check_state_timeout() {
   }
 }
 
-void PublisherConnection::apply_overload_control() {
-  if (!stream_ || state_ != State::accepted) return;
-  const ChannelEntry* entry = context_.directory.find_channel(stream_->get_key().channel);
-  if (entry == nullptr) return;
-  const NodeId leader = stream_->get_link() == nullptr ? NodeId::none : stream_->get_link()->get_peer();
-  limiting_mergers_ = context_.overload.list_limiting_mergers(*entry, leader);
-  const Instant now = context_.runtime.now();
-  const NodeId node = stream_->is_end_sent()
-                          ? NodeId::none
-                          : context_.overload.find_suspending_node(*entry, limiting_mergers_);
-  const bool was_active = suspension_.is_active();
-  // An overloaded ingest cannot afford even to discard input.
-  if (is_suspended_by_ingest()) unread_backlog_end_time_ = now + max_suspension_time;
-  suspension_.set_node(node, now);
-  if (node != NodeId::none && !was_active) {
-    ++context_.counters.suspension_count;
-    const std::string reason = explain_suspension(context_.directory, node);
-    stream_->discard_unforwarded_units();
-    stream_->report_suspension(reason);
-    send(ChannelSuspension{reason});
-  }
-  pace_stream(leader);
-  update_reading();
-}
-
-std::optional<ChannelRank> PublisherConnection::find_expired_rank() const {
-  if (!stream_ || stream_->is_end_sent() || !suspension_.has_expired() ||
-      !context_.overload.is_overloaded(suspension_.get_node()))
-    return std::nullopt;
-  const ChannelEntry* entry = context_.directory.find_channel(stream_->get_key().channel);
-  return entry == nullptr ? std::nullopt : std::optional(get_channel_rank(*entry));
-}
-
-void PublisherConnection::end_suspended_stream() {
-  end_stream({.code = ErrorCode::capacity_exhausted,
-              .message = fmt::format("suspended for {} s: {}", max_suspension_time / 1s,
-                                     explain_suspension(context_.directory, suspension_.get_node()))});
-}
-
-void PublisherConnection::pace_stream(NodeId leader) {
-  stream_->set_queue(context_.overload.find_queue(leader, limiting_mergers_));
-}
-
 void PublisherConnection::report_lateness(Duration iteration_time) {
-  read_durations_ = {};
-  if (!stream_ || state_ != State::accepted) return;
-  const Instant now = context_.runtime.now();
-  if (suspension_.is_active()) {
-    read_meter_ = commit_meter_ = {};
-    if (suspension_.get_node() != NodeId::none) return;
-    context_.overload.add_waiting_channel(context_.directory.get_self_id());
-    for (const NodeId merger : limiting_mergers_) context_.overload.add_waiting_channel(merger);
-    return;
-  }
-  LatenessSample read_sample = read_meter_.add_lateness(read_delay_, now);
-  // `now` is the start of this iteration, and a unit may be the last of it.
-  read_sample.lateness += iteration_time;
-  read_sample.in_flight_time = iteration_time;
-  context_.overload.add_sample(context_.directory.get_self_id(), read_sample);
-  LatenessSample sample =
-      commit_meter_.add_lateness(stream_->get_lateness(), now, stream_->get_served_time());
-  sample.in_flight_time = stream_->get_in_flight_time();
-  if (const SendQueue* queue = stream_->get_queue()) {
-    sample.is_blocked = queue->is_blocked() || !stream_->is_answered();
-    sample.waits_for_disk = queue->waits_for_disk();
-  }
-  if (limiting_mergers_.empty() || stream_->get_link() == nullptr ||
-      (stream_->is_stalled() && std::ranges::none_of(limiting_mergers_, [this](NodeId merger) {
-         return context_.overload.has_long_queue(merger);
-       })))
-    return;
-  const ChannelEntry* entry = context_.directory.find_channel(stream_->get_key().channel);
-  if (entry == nullptr || context_.overload.is_quorum_recovering(*entry)) return;
-  for (const NodeId merger : limiting_mergers_) context_.overload.add_sample(merger, sample);
+  if (is_publishing()) pacer_->report_lateness(iteration_time);
 }
 
-bool PublisherConnection::is_limited_by_ingest() const {
-  return is_suspended_by_ingest() ||
-         (context_.runtime.is_overrunning() && read_delay_ >= load_report_interval);
+void PublisherConnection::apply_overload_control() {
+  if (is_publishing() && pacer_->apply_overload_control()) update_reading();
 }
 
 void PublisherConnection::check_rates() {
@@ -537,10 +400,7 @@ void PublisherConnection::check_leader() {
     return;
   }
 
-  const bool could_resume_elsewhere = suspension_.get_node() != NodeId::none && !is_suspended_by_ingest() &&
-                                      context_.overload.has_spare_mergers();
-  const Duration backlog = could_resume_elsewhere ? max_output_delay : stream_->get_deferred_time();
-  const OutageMonitor::Verdict verdict = outage_monitor_.check_progress(*stream_, backlog);
+  const OutageMonitor::Verdict verdict = outage_monitor_.check_progress(*stream_, pacer_->get_backlog());
   update_interruption();
   switch (verdict) {
     case OutageMonitor::Verdict::wait:
@@ -556,37 +416,21 @@ void PublisherConnection::check_leader() {
 }
 
 void PublisherConnection::update_interruption() {
-  const bool is_interrupted = state_ == State::accepted && outage_monitor_.has_failed_majority();
-  if (!stream_ || std::exchange(is_interrupted_, is_interrupted) == is_interrupted) return;
-  const auto& [video, audio] = stream_->get_acknowledged_timestamps();
-  context_.references.set_interruption(stream_->get_key().channel, request_.session.id,
-                                       is_interrupted ? std::max(video, audio) : std::nullopt);
-  // The units must be there before the edges ask for the salvage, and the publisher may be redirected first.
-  if (is_interrupted) send_carried_units();
+  if (stream_) handover_.set_interrupted(*stream_, is_publishing() && outage_monitor_.has_failed_majority());
 }
-
-void PublisherConnection::send_carried_units() { context_.carrier.send_units(stream_->list_carried_units()); }
 
 void PublisherConnection::leave_incarnation(ChannelId channel) {
   ++context_.counters.lost_incarnation_count;
-  if (stream_) send_carried_units();
+  if (stream_) handover_.send_carried_units(*stream_);
   detach_channel(false);
   if (state_ != State::accepted && !is_resuming()) {
     // The publisher has sent no unit, so it need not know.
     set_state(State::resolving_channel);
     return resolver_.resolve_successor(channel);
   }
-  const ChannelEntry* latest = context_.directory.find_channel_by_name(request_.channel.name);
-  if (latest != nullptr && latest->id > channel &&
-      (!latest->is_continuation_of(channel) ||
-       (latest->state > ChannelState::live && !latest->is_interrupted))) {
-    return close_with_error(
-        {.code = ErrorCode::replaced,
-         .message = fmt::format("another publisher continued on incarnation={}", to_integer(latest->id))});
-  }
-  const Error error{.code = ErrorCode::incarnation_lost,
-                    .message = fmt::format("incarnation={} cannot continue", to_integer(channel))};
-  if (state_ != State::accepted || pending_error_) return close_with_error(error);
+  const Error error = handover_.make_leave_error(channel);
+  if (error.code != ErrorCode::incarnation_lost || state_ != State::accepted || pending_error_)
+    return close_with_error(error);
   send_error(error);
   set_state(State::leaving);
   context_.references.mark_incarnation_lost(channel, request_.session.id);
@@ -621,9 +465,7 @@ void PublisherConnection::set_state(State state) {
 }
 
 void PublisherConnection::update_reading() {
-  const bool has_read_share = std::max(read_durations_.video, read_durations_.audio) >=
-                              (suspension_.is_active() ? 2 : 1) * max_read_duration;
-  const bool should_pause = pending_error_ || end_cause_ || has_read_share || is_suspended_by_ingest() ||
+  const bool should_pause = pending_error_ || end_cause_ || pacer_->should_pause_reading() ||
                             stream_->is_window_full() || rates_.is_throttled(context_.runtime.now());
   if (std::exchange(is_reading_paused_, should_pause) != should_pause) {
     connection_->set_reading_paused(should_pause);
@@ -654,20 +496,20 @@ void PublisherConnection::send_error(const Error& error) {
   spdlog::info("closed publisher connection: channel={:?} code={} cause={:?}", request_.channel.name,
                to_integer(cause.code), cause.message);
   writer_->flush_ack();
-  if (is_backup_ && state_ == State::accepted)
-    send(PublishForwarded{stream_ ? stream_->get_forwarded_end() : forwarded_end_});
+  if (is_backup() && state_ == State::accepted)
+    send(PublishForwarded{stream_ ? stream_->get_forwarded_end() : handover_.get_forwarded_end()});
   send(cause);
 }
 
 void PublisherConnection::close() {
   detach_channel(true);
-  references_.reset();
+  handover_.record_close();
   writer_.reset();
   connection_.reset();
 }
 
 std::optional<PublisherActivity> PublisherConnection::describe_activity() const {
-  const bool is_standby = is_backup_ && state_ != State::accepted && !is_resuming();
+  const bool is_standby = is_backup() && state_ != State::accepted && !is_resuming();
   if (is_closed() || !stream_ || is_standby || conflict_) return std::nullopt;
   // One unit of each source is merely on its way.
   const double waiting_count =
@@ -680,7 +522,7 @@ std::optional<PublisherActivity> PublisherConnection::describe_activity() const 
         std::chrono::duration_cast<Duration>(1s * waiting_count / std::max(stream_->get_unit_rate(), 1.0)));
   }
   // The gateway publishes every encoder as a backup.
-  if (is_backup_ && context_.options.describe_encoder) {
+  if (is_backup() && context_.options.describe_encoder) {
     EncoderStatus encoder = context_.options.describe_encoder(request_.channel.name);
     // A backlog still tells the coordinator that the cluster, not the encoder, has stopped the output.
     if (encoder.is_disconnected && !stream_->is_awaiting_progress()) return std::nullopt;

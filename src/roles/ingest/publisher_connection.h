@@ -1,15 +1,12 @@
 #pragma once
 
-#include "protocol/client/backup_messages.h"
-#include "roles/ingest/arrival_clock.h"
+#include "roles/ingest/backup_wait.h"
 #include "roles/ingest/channel_resolver.h"
-#include "roles/ingest/ingest_context.h"
-#include "roles/ingest/leader_stream.h"
+#include "roles/ingest/incarnation_handover.h"
 #include "roles/ingest/outage_monitor.h"
-#include "roles/ingest/publisher_writer.h"
 #include "roles/ingest/rate_enforcer.h"
 #include "roles/ingest/reservation_raiser.h"
-#include "roles/ingest/suspension.h"
+#include "roles/ingest/stream_pacer.h"
 #include "roles/ingest/validation.h"
 
 namespace tracksplit {
@@ -33,22 +30,22 @@ class PublisherConnection {
   void handle_tick();
   /// Closes the connection with `unavailable` and `address`, by default that of any other ingest.
   void redirect_publisher(std::string reason, const std::string& address = "");
-  /// Gives each overloaded node on the stream's path one LatenessSample.
+  // See StreamPacer.
   void report_lateness(Duration iteration_time);
-  /// Paces or suspends the stream as the overloaded nodes on its path require.
   void apply_overload_control();
-  /// Returns the channel's rank if it has been suspended for too long, and the overload lasts.
-  std::optional<ChannelRank> find_expired_rank() const;
-  void end_suspended_stream();
-  /// The channel is late or suspended because of this ingest, so another one would serve it better.
-  bool is_limited_by_ingest() const;
+  std::optional<ChannelRank> find_expired_rank() const {
+    return pacer_ ? pacer_->find_expired_rank() : std::nullopt;
+  }
+  void end_suspended_stream() { end_stream(pacer_->make_expiry_error()); }
+  bool is_limited_by_ingest() const { return pacer_ && pacer_->is_limited_by_ingest(); }
+
   /// Sends ServerBusy or a heartbeat if one is due. It only sends, so it may interrupt an iteration.
   void send_heartbeat();
   /// Like redirect, but a publisher that can hedge first gets time to be accepted elsewhere.
   void start_drain();
   /// Sends SwitchServer, or returns false if the publisher could not act on it.
   bool advise_switch();
-  bool is_backup() const { return is_backup_; }
+  bool is_backup() const { return backup_.is_backup(); }
 
   /// Returns nothing unless the connection publishes its channel, or waits for a leader to do so.
   std::optional<PublisherActivity> describe_activity() const;
@@ -67,12 +64,8 @@ class PublisherConnection {
   };
 
   void handle_frame(const Frame& frame);
-  void handle_message(PublishAsContinuation&&) { is_continuation_ = true; }
-  void handle_message(PublishAsWaitingBackup&& message) {
-    is_backup_ = true;
-    if (state_ == State::awaiting_request) awaited_incarnation_ = message.awaited_incarnation;
-    if (stream_) stream_->record_new_input();
-  }
+  void handle_message(PublishAsContinuation&&) { handover_.mark_continuation(); }
+  void handle_message(PublishAsWaitingBackup&& message);
   void handle_message(PublishRequest&& request);
   void handle_message(PublishUnit&& message);
   void handle_message(PublishEnd&&);
@@ -85,31 +78,24 @@ class PublisherConnection {
   void report_conflict();
   bool is_current_stream(const StreamKey& key) const;
   bool is_resuming() const { return request_.session.resumed_incarnation != ChannelId::none; }
+  bool is_publishing() const { return stream_ && state_ == State::accepted; }
+  bool has_awaited_incarnation() const { return backup_.get_awaited_incarnation() != ChannelId::none; }
+  void accept_publisher(const InputProgress& message);
   /// See check_awaited_broadcast.
   std::optional<Error> find_backup_refusal() const;
   void handle_channel_removal(ChannelId channel);
   void handle_channel_end(const Error& error);
 
-  /// Returns false if the channel is suspended and cannot resume at `unit`.
-  bool resume_at(const Unit& unit);
-  void pace_stream(NodeId leader);
-  bool is_suspended_by_ingest() const { return suspension_.get_node() == context_.directory.get_self_id(); }
-
-  void report_deferred_units();
-  void report_takeover_delay();
   void check_state_timeout();
   /// Asks for a higher reservation if the publisher exceeds the current one.
   void check_rates();
   void end_stream(Error cause);
   void check_leader();
-  /// Tells the ReferenceForwarder when `is_interrupted_` changes.
   void update_interruption();
-  void send_carried_units();
   /// `channel` is interrupted, so the publisher continues on a later incarnation.
   void leave_incarnation(ChannelId channel);
 
   void set_state(State state);
-  void keep_reference(const Unit& unit);
   void update_reading();
   void queue_ack(const PublishProgress& progress);
   template <class Message>
@@ -128,37 +114,16 @@ class PublisherConnection {
   State state_ = State::awaiting_request;
   PublishRequest request_;
   PublisherAccess access_{context_.directory, context_.options.publish_policy};
-  bool is_backup_ = false;
-  /// It has been sent PublishWaiting, possibly for an earlier incarnation.
-  bool is_waiting_backup_ = false;
-  /// The latest one in which the session has waited as a backup, possibly on an earlier connection.
-  ChannelId awaited_incarnation_ = ChannelId::none;
-  bool is_continuation_ = false;
+  BackupWait backup_;
+  IncarnationHandover handover_{context_, request_};
   /// Why the request cannot take the channel over. The directory lists a stream as live until its output is
   /// complete, so this is final only once the leader has confirmed that the stream has not ended.
   std::optional<Error> conflict_;
   UnitValidator validator_;
   RateEnforcer rates_;
-  ArrivalClock arrivals_;
-  /// How long the latest unit waited in the socket.
-  Duration read_delay_{};
-  /// The source time that has been read since report_lateness, while the ingest was overloaded.
-  PerSource<Duration> read_durations_;
-  LatenessMeter read_meter_;
-  LatenessMeter commit_meter_;
-  /// Until then, the connection may deliver what arrived while it was not read.
-  Instant unread_backlog_end_time_;
-  /// Since then, the leader has seen nothing of the units that wait in this ingest.
-  Instant deferral_report_time_;
-  /// Of the last PublishDelayed, or of a later InputOccupied about a live session.
-  Instant delay_report_time_;
-  std::vector<NodeId> limiting_mergers_;
-  Suspension suspension_;
+  /// Both are set while the connection is attached to an incarnation.
   std::optional<LeaderStream> stream_;
-  /// That of `stream_` when it was detached.
-  PerSource<uint64_t> forwarded_end_;
-  /// Set from the acceptance on.
-  std::shared_ptr<ReferenceFrames> references_;
+  std::optional<StreamPacer> pacer_;
   uint32_t stream_open_count_ = 0;
   ChannelResolver resolver_;
   ReservationRaiser reservation_raiser_;
@@ -169,8 +134,6 @@ class PublisherConnection {
   std::optional<Error> end_cause_;
   bool is_reading_paused_ = false;
   bool can_switch_ = false;
-  /// See InterruptedSession.
-  bool is_interrupted_ = false;
 
   // In observed time.
   Instant state_start_time_;
