@@ -7,6 +7,7 @@
 #include "base/core/checksum.h"
 #include "client/reconnecting_connection.h"
 #include "client/reference_resender.h"
+#include "client/unit_ring.h"
 #include "client/unit_window.h"
 #include "protocol/client/backup_messages.h"
 
@@ -64,6 +65,7 @@ class Publisher::Impl {
   void set_addresses(std::vector<std::string> addresses) { connection_.set_addresses(std::move(addresses)); }
   void report_new_input() { connection_.send(PublishAsBackup{}); }
   size_t get_buffered_size() const { return window_.get_payload_size(); }
+  size_t get_retained_size() const { return ring_.get_payload_byte_count(); }
 
  private:
   struct Outcome {
@@ -98,7 +100,8 @@ class Publisher::Impl {
                                             : options_.token,
                                .session = session_,
                                .lost_incarnation = lost_incarnation_,
-                               .acknowledged_timestamps = acknowledged_timestamps_});
+                               .acknowledged_timestamps = acknowledged_timestamps_,
+                               .keeps_units = true});
   }
 
   void send_unit(const Unit& unit) {
@@ -109,7 +112,7 @@ class Publisher::Impl {
 
   void handle_frame(const Frame& frame) {
     dispatch_frame<PublishAck, PublishAccepted, PublishWaiting, AwaitedIncarnation, PublishDelayed,
-                   PublishForwarded, ChannelSuspension>(
+                   PublishForwarded, ChannelSuspension, PublishRetention>(
         frame, [this](const auto& message) { handle_message(message); });
     notify_handler();
   }
@@ -129,6 +132,9 @@ class Publisher::Impl {
     }
   }
 
+  void handle_message(const PublishRetention& retention) {
+    ring_.set_replay_duration(retention.replay_duration);
+  }
   void handle_message(const PublishWaiting&) { notifications_.is_waiting = true; }
   void handle_message(const AwaitedIncarnation& awaited) { awaited_incarnation_ = awaited.incarnation; }
   void handle_message(const PublishDelayed&) { notifications_.is_delayed = true; }
@@ -179,18 +185,19 @@ class Publisher::Impl {
   void apply_progress(const PublishProgress& progress) {
     settled_sequence_ = progress.next_sequence;
     rejected_ranges_.insert(rejected_ranges_.end(), progress.rejected.begin(), progress.rejected.end());
-    for (const Source source : all_sources) {
-      while (auto unit = window_.pop_below(source, progress.next_sequence[source])) {
-        // The units of a suspension are rejected without being forwarded.
-        min_unsent_sequence_[source] = std::max(min_unsent_sequence_[source], unit->sequence + 1);
-        first_unsent_sequence_[source] = std::max(first_unsent_sequence_[source], unit->sequence + 1);
-        const auto reason = find_reject_reason(*unit);
-        if (!reason) {
-          timestamp_offset_ = progress.timestamp_offset;
-          acknowledged_timestamps_[source] = unit->timestamp + progress.timestamp_offset;
-        }
-        add_outcome(std::move(*unit), reason ? UnitOutcome::rejected : UnitOutcome::acknowledged, reason);
+    ring_.apply_progress(progress);
+    while (auto unit = window_.pop_below(progress.next_sequence)) {
+      const Source source = unit->source;
+      // The units of a suspension are rejected without being forwarded.
+      min_unsent_sequence_[source] = std::max(min_unsent_sequence_[source], unit->sequence + 1);
+      first_unsent_sequence_[source] = std::max(first_unsent_sequence_[source], unit->sequence + 1);
+      const auto reason = find_reject_reason(*unit);
+      if (!reason) {
+        timestamp_offset_ = progress.timestamp_offset;
+        acknowledged_timestamps_[source] = unit->timestamp + progress.timestamp_offset;
+        ring_.add_unit({*unit}, runtime_.now());
       }
+      add_outcome(std::move(*unit), reason ? UnitOutcome::rejected : UnitOutcome::acknowledged, reason);
     }
     std::erase_if(rejected_ranges_, [&](const RejectedRange& range) {
       return range.end_sequence <= progress.next_sequence[range.source];
@@ -201,10 +208,8 @@ class Publisher::Impl {
   }
 
   std::optional<RejectReason> find_reject_reason(const Unit& unit) const {
-    const auto found = std::ranges::find_if(rejected_ranges_, [&](const RejectedRange& range) {
-      return range.source == unit.source && range.first_sequence <= unit.sequence &&
-             unit.sequence < range.end_sequence;
-    });
+    const auto found = std::ranges::find_if(rejected_ranges_,
+                                            [&](const RejectedRange& range) { return range.contains(unit); });
     return found == rejected_ranges_.end() ? std::nullopt : std::optional(found->reason);
   }
 
@@ -247,6 +252,7 @@ class Publisher::Impl {
     }
     session_.first_sequence = first_unsent_sequence_;
     rejected_ranges_.clear();
+    ring_ = {};
     acknowledged_timestamps_ = {};
   }
 
@@ -254,6 +260,7 @@ class Publisher::Impl {
     is_finished_ = true;
     is_streaming_ = false;
     connection_.close();
+    ring_ = {};
     notifications_.is_finished = true;
     const bool is_complete = cause.code == ErrorCode::channel_ended && is_end_requested_ && window_.empty();
     if (!is_complete) notifications_.final_error = cause;
@@ -306,6 +313,7 @@ class Publisher::Impl {
   PerSource<std::optional<SourceTime>> acknowledged_timestamps_;
 
   UnitWindow window_;
+  UnitRing ring_;
   ReferenceResender references_;
   PerSource<uint64_t> next_sequence_;
   /// No merger can have a unit from here on.
@@ -342,6 +350,7 @@ void Publisher::report_new_input() { impl_->report_new_input(); }
 bool Publisher::publish(Unit unit) { return impl_->publish(std::move(unit)); }
 void Publisher::finish() { impl_->request_end(); }
 void Publisher::reconnect_after(Duration delay) { impl_->reconnect_after(delay); }
+size_t Publisher::get_retained_size() const { return impl_->get_retained_size(); }
 size_t Publisher::get_buffered_size() const { return impl_->get_buffered_size(); }
 
 }  // namespace tracksplit

@@ -65,6 +65,8 @@ class Publisher {
   void set_addresses(std::vector<std::string> addresses);
   /// Payload bytes of the units that have no outcome yet.
   size_t get_buffered_size() const;
+  /// Payload bytes of the acknowledged units that it still keeps, at most 32 MiB.
+  size_t get_retained_size() const;
 
  private:
   class Impl;

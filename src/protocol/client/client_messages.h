@@ -62,6 +62,8 @@ struct PublishRequest {
   ChannelId lost_incarnation = ChannelId::none;
   /// Of the last units that `session.resumed_incarnation` has acknowledged, with the session's offset.
   PerSource<std::optional<SourceTime>> acknowledged_timestamps;
+  /// The publisher keeps acknowledged units, and understands PublishRetention.
+  bool keeps_units = false;
 };
 
 enum class RejectReason : uint8_t {
@@ -86,6 +88,9 @@ struct RejectedRange {
   uint64_t first_sequence = 0;
   uint64_t end_sequence = 0;
 
+  bool contains(const Unit& unit) const {
+    return unit.source == source && first_sequence <= unit.sequence && unit.sequence < end_sequence;
+  }
   bool operator==(const RejectedRange&) const = default;
 };
 
@@ -115,6 +120,16 @@ struct PublishUnit {
 struct PublishAck {
   static constexpr MessageType type = 13;
   PublishProgress progress;
+};
+
+/// Publishers and ingests keep acknowledged units, and processors committed results, for at least this long.
+inline constexpr Duration min_replay_duration = 5s;
+
+/// With PublishRequest::keeps_units, when the value changes: the source time before the last acknowledged
+/// unit that some output may not have released yet. It is zero while min_replay_duration covers that.
+struct PublishRetention {
+  static constexpr MessageType type = 29;
+  Duration replay_duration{};
 };
 
 /// Follows the last unit.

@@ -114,7 +114,7 @@ struct Work {
   static constexpr MessageType type = 404;
   LeaseKey lease;
   Position position{};
-  /// The decisions below this position are committed, so no later leader needs their results.
+  /// The decisions below this position are committed, so only a log that loses entries needs their results.
   Position committed_end{};
   /// With TrackConfig::analyser, the flag `fallback` means that the analysis is missing, and `withheld` that
   /// the result must therefore be a `repeated` picture.

@@ -139,6 +139,8 @@ struct InputProgress {
   std::optional<InputSuspension> suspension;
   /// Every replica has synced the units before these sequence numbers.
   PerSource<uint64_t> replicated_end;
+  /// See PublishRetention.
+  Duration replay_duration{};
 };
 
 /// Sent to ingests, edges and mergers when it changes. Ingests limit the units in flight of each channel

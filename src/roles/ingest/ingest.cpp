@@ -104,6 +104,7 @@ class Ingest::Impl {
                      {"lost_incarnation_count", counters.lost_incarnation_count},
                      {"suspension_count", counters.suspension_count}},
         .gauges = {{"open_connection_count", publishers_.size()},
+                   {"retained_byte_count", context_.rings.count_payload_bytes()},
                    {"utilization", context_.runtime.get_utilization()}},
         .details = {{"client_address", client_address_},
                     {"encoder_problem",
@@ -220,6 +221,7 @@ class Ingest::Impl {
     absl::erase_if(publishers_, [](const auto& item) { return item.second->is_closed(); });
     context_.references.handle_tick();
     context_.carrier.handle_tick();
+    context_.rings.drop_expired_rings(context_.runtime.get_observed_time());
     clock_announcer_.handle_tick();
   }
 

@@ -10,6 +10,7 @@
 #include "roles/ingest/rate_enforcer.h"
 #include "roles/ingest/reference_forwarder.h"
 #include "roles/ingest/refusal_counter.h"
+#include "roles/ingest/session_rings.h"
 #include "roles/ingest/unit_carrier.h"
 
 namespace tracksplit {
@@ -46,6 +47,7 @@ struct IngestContext {
   IngestCounters counters;
   RefusalCounter refusals;
   NodeClocks clocks{runtime};
+  SessionRings rings;
   std::set<std::pair<ChannelId, ConnectionId>> connections_by_channel;
   ReferenceForwarder references{runtime, directory, leaders, options.links};
   UnitCarrier carrier{runtime, directory, leaders};

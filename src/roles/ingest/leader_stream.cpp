@@ -211,6 +211,10 @@ void LeaderStream::apply_progress(const InputProgress& message) {
   const size_t previous_count = window_.size();
   for (const auto& range : progress.rejected)
     rejected_end_[range.source] = std::max(rejected_end_[range.source], range.end_sequence);
+  if (ring_ != nullptr) {
+    ring_->apply_progress(progress);
+    ring_->set_replay_duration(message.replay_duration);
+  }
   while (auto unit = window_.pop_below(progress.next_sequence)) {
     const Source source = unit->source;
     const ArrivalStamp arrival = unit_times_[source].front().arrival;
@@ -218,6 +222,7 @@ void LeaderStream::apply_progress(const InputProgress& message) {
     served_times_[source] += unit->get_duration();
     if (unit->sequence >= rejected_end_[source])
       acknowledged_timestamps_[source] = unit->timestamp + progress.timestamp_offset;
+    ring_->add_unit({*unit, arrival}, runtime_.now());
     retained_units_.add_unit(std::move(*unit), progress, arrival);
   }
   retained_units_.apply_progress(message);

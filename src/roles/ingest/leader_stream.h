@@ -1,6 +1,7 @@
 #pragma once
 
 #include "adapters/links/link_pool.h"
+#include "client/unit_ring.h"
 #include "client/unit_window.h"
 #include "protocol/peer/stream_messages.h"
 #include "roles/ingest/retained_units.h"
@@ -35,6 +36,8 @@ class LeaderStream {
   void record_new_input() { has_new_input_ = true; }
   /// See OpenInput::is_probe.
   void mark_as_probe() { is_probe_ = true; }
+  /// The units that are settled from now on are added to `ring`.
+  void set_ring(std::shared_ptr<UnitRing> ring) { ring_ = std::move(ring); }
   void send_unit(Unit unit, const ArrivalStamp& arrival);
   /// Passes on a repeated unit if it is a frame from before the session's first in this incarnation, which
   /// the leader may need in order to decode that one.
@@ -132,6 +135,8 @@ class LeaderStream {
   bool is_probe_ = false;
   Link* link_ = nullptr;
   UnitWindow window_;
+  /// Null until the publisher is accepted, and so has no units.
+  std::shared_ptr<UnitRing> ring_;
   RetainedUnits retained_units_;
   /// Each leader needs them until a frame of the session is settled.
   std::vector<Unit> references_;

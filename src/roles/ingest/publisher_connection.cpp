@@ -223,6 +223,7 @@ void PublisherConnection::handle_message(const InputProgress& message) {
     return close_with_error(*end_cause_);
   }
   if (state_ == State::accepted) {
+    if (request_.keeps_units) writer_->announce_retention(message.replay_duration);
     queue_ack(progress);
   } else if (progress.is_ended && !is_resuming()) {
     return handle_channel_end({});
@@ -244,6 +245,9 @@ void PublisherConnection::accept_publisher(const InputProgress& message) {
       earlier != context_.rates_by_channel.end())
     rates_.continue_from(earlier->second);
   rates_.set_session(request_.session.id);
+  const std::shared_ptr<UnitRing> ring = context_.rings.get_ring(channel, request_.session.id);
+  ring->apply_progress(message.progress);
+  stream_->set_ring(ring);
   handover_.record_acceptance(channel);
   send(PublishAccepted{channel, message.progress});
   if (message.suspension) pacer_->inherit_suspension(*message.suspension);

@@ -18,6 +18,11 @@ class PublisherWriter {
   }
   void queue_ack(const PublishProgress& progress);
   void flush_ack();
+  /// Sends PublishRetention unless this connection has already sent that value.
+  void announce_retention(Duration replay_duration) {
+    if (std::exchange(replay_duration_, replay_duration) != replay_duration)
+      send_message(PublishRetention{replay_duration});
+  }
   /// Sends ServerBusy if `is_busy` differs from the previous call, and returns whether it did.
   bool announce_busy_state(bool is_busy);
   /// A queued acknowledgement is sent instead of the Heartbeat.
@@ -28,6 +33,7 @@ class PublisherWriter {
   Connection& connection_;
   Instant last_send_time_;
   std::optional<PublishAck> pending_ack_;
+  std::optional<Duration> replay_duration_;
   bool is_busy_announced_ = false;
 };
 

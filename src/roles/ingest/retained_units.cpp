@@ -5,11 +5,9 @@
 namespace tracksplit {
 
 void RetainedUnits::add_unit(Unit unit, const PublishProgress& progress, const ArrivalStamp& arrival) {
-  const auto contains_unit = [&](const RejectedRange& range) {
-    return range.source == unit.source && range.first_sequence <= unit.sequence &&
-           unit.sequence < range.end_sequence;
-  };
-  if (std::ranges::any_of(progress.rejected, contains_unit)) return;
+  if (std::ranges::any_of(progress.rejected,
+                          [&](const RejectedRange& range) { return range.contains(unit); }))
+    return;
   timestamp_offset_ = progress.timestamp_offset;
   payload_size_ += unit.payload.size();
   units_.push_back(std::move(unit));

@@ -1,5 +1,6 @@
 #include "roles/merger/inherited_timeline.h"
 
+#include "base/core/timing.h"
 #include "roles/merger/input_opening.h"
 
 namespace tracksplit {

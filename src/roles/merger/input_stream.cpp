@@ -201,7 +201,9 @@ bool InputStream::is_successor_waiting() const {
 void InputStream::acknowledge_units(LogIndex commit_index, LogIndex replicated_index) {
   inherited_.record_commit(commit_index);
   if (!publisher_ || !publisher_->progress.has_uncommitted()) return;
-  InputProgress common{.stream = publisher_->route.stream, .end_cause = end_cause_};
+  InputProgress common{.stream = publisher_->route.stream,
+                       .end_cause = end_cause_,
+                       .replay_duration = compute_replay_duration(log_.state)};
   if (!input_.suspension_reason.empty())
     common.suspension = {input_.suspension_reason, units_.get_idle_time()};
   publisher_->progress.send_committed(*publisher_->route.link, common, commit_index, replicated_index);

@@ -2,6 +2,21 @@
 
 namespace tracksplit {
 
+Duration compute_replay_duration(const MergeState& state) {
+  // It covers the releases that are not committed yet, and the pictures that a stage needs before a frame.
+  constexpr Duration margin = 2s;
+  const std::optional<SourceTime> last_timestamp = state.get_input().find_last_timestamp();
+  Duration unreleased{};
+  for (const Source source : all_sources) {
+    const auto& units = state.get_buffers().get_units()[source];
+    if (const Position position = state.get_outputs().slowest_positions[source];
+        last_timestamp && units.contains(position))
+      unreleased = std::max(unreleased, *last_timestamp - units[position].unit.timestamp);
+  }
+  const int64_t step_count = (unreleased + margin) / min_replay_duration;
+  return step_count == 0 ? 0us : (step_count + 1) * min_replay_duration;
+}
+
 void ProgressReporter::queue_progress(const MergeState& state) {
   const InputState& input = state.get_input();
   PublishProgress progress{.next_sequence = input.get_next_sequences(),
@@ -28,7 +43,7 @@ void ProgressReporter::send_committed(Link& link, const InputProgress& common, L
     if (const auto change = carried_.take_session_change()) link.send(*change);
     std::optional<Error> cause = progress.is_ended ? common.end_cause : std::nullopt;
     link.send(InputProgress{common.stream, std::move(progress), std::move(cause), common.suspension,
-                            carried_.take_replicated_end()});
+                            carried_.take_replicated_end(), common.replay_duration});
   }
 }
 

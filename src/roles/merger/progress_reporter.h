@@ -6,6 +6,9 @@
 
 namespace tracksplit {
 
+/// See PublishRetention. The result changes in steps, so that it is rarely sent to the publisher.
+Duration compute_replay_duration(const MergeState& state);
+
 /// Acknowledges the input of one stream once it is committed.
 class ProgressReporter {
  public:

@@ -32,7 +32,7 @@ LeaseRunner::LeaseRunner(const StageEnvironment& environment, const OfferLease& 
 }
 
 void LeaseRunner::submit_work(Work work) {
-  history_.drop_committed(work.committed_end);
+  history_.drop_committed(work.committed_end, runtime_.now());
   std::optional<std::string> error = history_.find_input_error(work);
   if (is_flushed_ && history_.is_input_confirmed()) [[unlikely]] {
     error = fmt::format("unit at position={} follows FlushLease", work.position);
@@ -43,7 +43,7 @@ void LeaseRunner::submit_work(Work work) {
   check_readiness();
   if (history_.add_input(work)) {
     if (!lane_.contains(work.position) && !work.unit.has_flag(unit_flags::decode_only))
-      history_.add_result({.position = work.position});
+      history_.add_result({.position = work.position}, runtime_.now());
     if (key_.track == video_track && !work.unit.has_flag(unit_flags::decode_only) &&
         is_sampled_frame(key_.channel, work.unit.timestamp)) {
       record_frame_sample(FramePoint::processor_received, key_.channel, work.unit.timestamp);
@@ -107,7 +107,7 @@ void LeaseRunner::handle_result(StageResult result) {
   if (sampled_frame_ && sampled_frame_->first == result.position)
     record_frame_sample(FramePoint::processor_finished, key_.channel, sampled_frame_->second);
   if (link_ != nullptr && history_.is_input_confirmed()) send_result(result);
-  history_.add_result(std::move(result));
+  history_.add_result(std::move(result), runtime_.now());
 }
 
 void LeaseRunner::send_result(const StageResult& result) {

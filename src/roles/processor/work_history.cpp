@@ -4,6 +4,7 @@
 
 #include "base/core/checksum.h"
 #include "base/core/hash.h"
+#include "protocol/client/client_messages.h"
 
 namespace tracksplit {
 namespace {
@@ -61,13 +62,14 @@ bool WorkHistory::add_input(const Work& work) {
   return true;
 }
 
-void WorkHistory::add_result(StageResult result) {
+void WorkHistory::add_result(StageResult result, Instant now) {
   Entry& entry = entries_[result.position];
   TRACKSPLIT_CHECK(!entry.result);
   --pending_count_;
   pending_byte_count_ -= entry.input_size;
   result_byte_count_ += result.payload.size();
   entry.result = std::move(result);
+  entry.result_time = now;
 }
 
 void WorkHistory::finish_decode_only_units(size_t unit_count) {
@@ -80,10 +82,11 @@ void WorkHistory::finish_decode_only_units(size_t unit_count) {
   }
 }
 
-void WorkHistory::drop_committed(Position position) {
+void WorkHistory::drop_committed(Position position, Instant now) {
+  first_needed_position_ = std::max(first_needed_position_, position);
   while (entries_.get_first() < next_position_ && entries_.front().result &&
-         (entries_.get_first() < position || entries_.size() > max_pending_unit_count ||
-          result_byte_count_ > max_pending_byte_count)) {
+         ((entries_.get_first() < position && now - entries_.front().result_time > min_replay_duration) ||
+          entries_.size() > max_pending_unit_count || result_byte_count_ > max_pending_byte_count)) {
     result_byte_count_ -= entries_.front().result->payload.size();
     entries_.pop_front();
   }
@@ -93,12 +96,14 @@ bool WorkHistory::rewind_to_watermark(std::optional<Position> watermark) {
   if (!watermark) return !has_input_;
   if (*watermark < entries_.get_first() + undecoded_count_ || *watermark > next_position_) return false;
   next_position_ = *watermark;
+  first_needed_position_ = std::min(first_needed_position_, *watermark);
   return true;
 }
 
 std::vector<StageResult> WorkHistory::list_results() const {
   std::vector<StageResult> results;
-  for (Position position = entries_.get_first(); position < entries_.get_end(); ++position) {
+  for (Position position = std::max(entries_.get_first(), first_needed_position_);
+       position < entries_.get_end(); ++position) {
     if (entries_[position].result) results.push_back(*entries_[position].result);
   }
   return results;

@@ -11,8 +11,8 @@ namespace tracksplit {
 inline constexpr size_t max_pending_unit_count = 4096;
 inline constexpr size_t max_pending_byte_count = 128 * 1024 * 1024;
 
-/// The input of one lease and its results, from the first position that is not committed. It checks and
-/// bounds the input, and decides whether a new leader may have the results. It performs no I/O.
+/// The input of one lease and its results, until they are committed and min_replay_duration old. It checks
+/// and bounds the input, and decides whether a new leader may have the results. It performs no I/O.
 ///
 /// A leader sends units before they commit, so a new leader's log may lack some:
 ///   1. Leader A sends the units at positions 7 and 8, and fails when only 7 is replicated.
@@ -26,17 +26,17 @@ class WorkHistory {
   std::optional<std::string> find_input_error(const Work& work) const;
   /// Takes a unit without an input error. Returns false if the stage has already consumed it.
   bool add_input(const Work& work);
-  void add_result(StageResult result);
+  void add_result(StageResult result, Instant now);
   void finish_decode_only_units(size_t unit_count);
-  /// Forgets the finished units below `position`, and the oldest ones beyond the limits.
-  void drop_committed(Position position);
+  /// Forgets the units below `position` whose results are old enough, and the oldest ones beyond the limits.
+  void drop_committed(Position position, Instant now);
 
   /// Expects the input again from `watermark`. Returns false if the history does not reach that position.
   /// Without a watermark, it returns whether the history is empty.
   bool rewind_to_watermark(std::optional<Position> watermark);
   /// The current leader has sent everything that the stage has consumed.
   bool is_input_confirmed() const { return next_position_ == entries_.get_end(); }
-  /// The results that are not committed, in order.
+  /// The results that the current leader has not committed, in order.
   std::vector<StageResult> list_results() const;
 
   size_t get_pending_count() const { return pending_count_; }
@@ -47,11 +47,13 @@ class WorkHistory {
     uint64_t input_fingerprint = 0;
     uint32_t input_size = 0;
     std::optional<StageResult> result;
+    Instant result_time;
   };
 
   /// The decode-only units that are not consumed yet come first.
   SlidingWindow<Entry, Position> entries_;
   Position next_position_{};
+  Position first_needed_position_{};
   size_t undecoded_count_ = 0;
   size_t pending_count_ = 0;
   size_t pending_byte_count_ = 0;

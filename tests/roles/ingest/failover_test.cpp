@@ -90,6 +90,25 @@ class IngestFailoverTest : public FakeClusterTest {
   bool is_finished = false;
 };
 
+TEST_F(IngestFailoverTest, IngestAndPublisherKeepTheLastFiveSeconds) {
+  start_publisher({addresses[0]});
+  simulation.run_for(10s);
+  const auto get_retained_size = [&] {
+    return ingests[0]->get_status().gauges.at("retained_byte_count").get<size_t>();
+  };
+  size_t expected_size = 0;
+  for (const Unit& unit : std::span(published).last(2 * 5s / 20ms)) expected_size += unit.payload.size();
+  EXPECT_NEAR(publisher->get_retained_size(), expected_size, expected_size / 50);
+  EXPECT_NEAR(get_retained_size(), expected_size, expected_size / 50);
+
+  source_timer.reset();
+  publisher.reset();
+  simulation.run_for(4900ms);
+  EXPECT_NEAR(get_retained_size(), expected_size, expected_size / 50);
+  simulation.run_for(200ms);
+  EXPECT_EQ(get_retained_size(), 0);
+}
+
 TEST_F(IngestFailoverTest, BusyIngestRefusesAHedgeButTakesAPublisherThatHasLostItsIngest) {
   start_publisher(addresses);
   ingest_hosts[1]->set_overrunning(true);

@@ -133,8 +133,25 @@ TEST_F(ResumeTest, ReturnsNoResultIfTheStageHasConsumedDiscardedInput) {
   EXPECT_EQ(new_leader.answers[offer.lease], "the stage has consumed another unit at position=3");
 }
 
+TEST_F(ResumeTest, ReturnsTheSameCommittedResultsToALogThatHasLostThem) {
+  for (Position position{1}; position < Position{5}; ++position) {
+    Work work = make_work(offer, position);
+    work.committed_end = position;
+    send_and_list_results(work);
+    cluster.simulation.run_for(position == Position{3} ? 4500ms : 0ms);
+  }
+  cluster.simulation.run_for(200ms);
+  const auto first_results = std::exchange(new_leader.results[offer.lease], {});
+  new_leader.send(ResumeLease{offer.lease, Term{3}, Position{2}});
+  for (const Position position : {Position{2}, Position{3}}) new_leader.send(make_work(offer, position));
+  EXPECT_THAT(send_and_list_results(make_work(offer, Position{4})),
+              testing::ElementsAre(Position{2}, Position{3}, Position{4}));
+  EXPECT_EQ(new_leader.results[offer.lease].back().result.payload, first_results.back().result.payload);
+}
+
 TEST_F(ResumeTest, RefusesAnEarlierTermAndAWatermarkWhoseResultsAreDropped) {
   for (Position position{1}; position < Position{5}; ++position) {
+    if (position == Position{4}) cluster.simulation.run_for(5s);
     Work work = make_work(offer, position);
     work.committed_end = position;
     send_and_list_results(work);

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration max_healthy_gap = 200ms;
 /// A viewer's gap at a lost quorum is shorter.
 constexpr Duration min_available_time = 2s;
-/// The arrival jitter that a merger ignores, and the skew within a bundle.
+/// The skew within a bundle.
 constexpr Duration playout_delay_tolerance = max_skew;
 
 }  // namespace
