@@ -100,8 +100,7 @@ class Publisher::Impl {
                                             : options_.token,
                                .session = session_,
                                .lost_incarnation = lost_incarnation_,
-                               .acknowledged_timestamps = acknowledged_timestamps_,
-                               .keeps_units = true});
+                               .acknowledged_timestamps = acknowledged_timestamps_});
   }
 
   void send_unit(const Unit& unit) {

@@ -36,6 +36,7 @@ class Viewer::Impl {
   void set_reading_paused(bool is_paused) { connection_.set_reading_paused(is_paused); }
   void set_addresses(std::vector<std::string> addresses) { connection_.set_addresses(std::move(addresses)); }
   std::optional<Cursor> get_cursor() const { return options_.cursor; }
+  TrackTimestamps get_last_timestamps() const { return options_.last_timestamps; }
   RenditionIndex get_rendition() const { return rendition_; }
 
  private:
@@ -54,7 +55,8 @@ class Viewer::Impl {
                      .pin_incarnation = options_.pin_incarnation,
                      .redirect_count = redirect_count,
                      .rendition = options_.is_adaptive ? std::optional(decoder_rendition_) : std::nullopt,
-                     .accepts_salvage = options_.accepts_salvage && !options_.pin_incarnation});
+                     .accepts_salvage = options_.accepts_salvage && !options_.pin_incarnation,
+                     .last_timestamps = options_.last_timestamps});
   }
 
   // Each path calls the application last, because a handler may destroy the viewer.
@@ -87,6 +89,7 @@ class Viewer::Impl {
     rendition_ = decoder_rendition_ = connection_rendition_;
     has_decoder_state_ = true;
     ++options_.cursor->next_bundle;
+    options_.last_timestamps.add_units(bundle.audio, bundle.video);
     if (!bundle.video.frames.empty()) {
       lag_.add_bundle(runtime_.now(), bundle.video.frames.back().unit.timestamp);
       connection_.set_lag_allowance(lag_.get_allowance());
@@ -254,6 +257,7 @@ Viewer::~Viewer() = default;
 void Viewer::set_addresses(std::vector<std::string> addresses) { impl_->set_addresses(std::move(addresses)); }
 void Viewer::set_reading_paused(bool is_paused) { impl_->set_reading_paused(is_paused); }
 std::optional<Cursor> Viewer::get_cursor() const { return impl_->get_cursor(); }
+TrackTimestamps Viewer::get_last_timestamps() const { return impl_->get_last_timestamps(); }
 RenditionIndex Viewer::get_rendition() const { return impl_->get_rendition(); }
 
 }  // namespace tracksplit

@@ -21,6 +21,8 @@ struct ViewerOptions {
   /// At a lost quorum, the units that were not output yet arrive as fallback after a skip of the index.
   /// Otherwise they arrive in an incarnation of their own.
   bool accepts_salvage = true;
+  /// With `cursor`: the get_last_timestamps() of the viewer that has read up to it.
+  TrackTimestamps last_timestamps;
 };
 
 /// Watches one output. It reconnects by itself and resumes at its cursor, so each bundle arrives once.
@@ -54,6 +56,7 @@ class Viewer {
   /// Replaces the addresses for later reconnects.
   void set_addresses(std::vector<std::string> addresses);
   std::optional<Cursor> get_cursor() const;
+  TrackTimestamps get_last_timestamps() const;
   /// Of the last bundle. A new one starts with a keyframe.
   RenditionIndex get_rendition() const;
 

@@ -59,6 +59,14 @@ test('resumes at its cursor on another edge', () => {
   assert.deepEqual(events, [1, 2]);
 });
 
+test('adds the timestamps of its last units to its cursor', () => {
+  startWatching();
+  sockets[0].sendVideo(1, KEYFRAME);
+  sockets[0].onclose();
+  const { last_frame_us, last_packet_us } = sockets[1].request;
+  assert.deepEqual([last_frame_us, last_packet_us], ['0', undefined]);
+});
+
 test('hedges during a silence, until it ends or a hedge delivers', () => {
   startWatching();
   mock.timers.tick(100);

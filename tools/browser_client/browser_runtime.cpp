@@ -19,6 +19,12 @@ std::string format_handshake(const WatchRequest& request, const std::string& add
   if (const std::optional<Cursor>& cursor = request.cursor)
     target +=
         fmt::format("&incarnation={}&next_bundle={}", to_integer(cursor->incarnation), cursor->next_bundle);
+  const auto add_timestamp = [&](std::string_view name, std::optional<SourceTime> timestamp) {
+    if (timestamp) target += fmt::format("&{}={}", name, timestamp->time_since_epoch().count());
+  };
+  add_timestamp("last_frame_us", request.last_timestamps.frame);
+  add_timestamp("last_packet_us", request.last_timestamps.packet);
+  add_timestamp("last_caption_us", request.last_timestamps.caption);
   if (request.rendition) target += fmt::format("&rendition={}", *request.rendition);
   return fmt::format(
       "GET {} HTTP/1.1\r\nHost: {}\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"

@@ -9,6 +9,11 @@ export const Rendition = Object.freeze({ best: 0, audioOnly: 255 });
 
 const FRAME_TYPE_OFFSET = 6;
 const MEDIA_TIME_MARGIN_S = 10;
+
+/** Returns the source timestamp of a unit's media time. @param {number} time */
+export function convertToTimestampUs(time) {
+  return Math.round((time - MEDIA_TIME_MARGIN_S) * 1e6);
+}
 const H264_AAC_FORMAT = 1;
 const textDecoder = new TextDecoder();
 

@@ -8,14 +8,14 @@
 
 import { EdgeConnection } from './edge_connection.js';
 import { LinkMonitor } from './link_monitor.js';
-import { ErrorCode, Rendition, UnitFlag } from './messages.js';
+import { convertToTimestampUs, ErrorCode, Rendition, UnitFlag } from './messages.js';
 import { getRetryDelayMs } from './retry_policy.js';
 import { getTokenProblem, RETRY_DELAY_MS } from './source.js';
 
 /**
  * @import { Bundle, Cursor, EdgeEvent } from './edge_connection.js'
  * @import { EdgeList } from './edge_list.js'
- * @import { ChannelDescription, Refusal } from './messages.js'
+ * @import { convertToTimestampUs, ChannelDescription, Refusal } from './messages.js'
  * @import { Problem } from './source.js'
  *
  * @typedef {object} StreamListener
@@ -54,6 +54,8 @@ export class StreamClient {
   #listener;
   /** @type {Cursor | null} */
   #cursor = null;
+  /** Of the last units before the cursor, by the name of their URL parameter. @type {Map<string, number>} */
+  #lastTimes = new Map();
   /** @type {bigint | null} */
   #endedIncarnation = null;
   /** @type {Set<EdgeConnection>} */
@@ -143,6 +145,7 @@ export class StreamClient {
     if (this.#cursor && performance.now() - this.#contactTime + this.lagMs < MAX_BACKLOG_MS) {
       url.searchParams.set('incarnation', String(this.#cursor.incarnation));
       url.searchParams.set('next_bundle', String(this.#cursor.nextBundle));
+      for (const [name, time] of this.#lastTimes) url.searchParams.set(name, String(convertToTimestampUs(time)));
     }
     this.#connections.add(new EdgeConnection(url, this.handshakeMs, this.#link, (connection, event) => {
       if (event.type !== 'silence' && event.type !== 'failure') this.#unreachableAddresses.clear();
@@ -271,6 +274,8 @@ export class StreamClient {
   /** @param {EdgeConnection} connection @param {Cursor} cursor @param {boolean} isSkip */
   #continueAt(connection, cursor, isSkip) {
     if (isSkip || !this.#cursor) this.#decoderRendition = Rendition.audioOnly;
+    // Without a cursor, the edge may have chosen another broadcast.
+    if (!connection.hasRequestedCursor) this.#lastTimes.clear();
     this.#cursor = cursor;
     this.#hasDecoderState = this.#isWaitingForStream = false;
     this.#contactTime = performance.now();
@@ -285,10 +290,19 @@ export class StreamClient {
     const isNew = bundle.index === this.#cursor.nextBundle;
     if (isNew && !this.#followRendition(bundle)) return this.#handleFailure(connection, 0);
     if (isNew) ++this.#cursor.nextBundle;
+    if (isNew) this.#recordLastTimes(bundle);
     if (isNew && bundle.time !== undefined) this.#link.addBundle(performance.now(), 1000 * bundle.time);
     if (connection !== this.#current) this.#promoteConnection(connection);
     this.#handleContact();
     if (isNew) this.#listener.onBundle(bundle);
+  }
+
+  /** @param {Bundle} bundle */
+  #recordLastTimes({ frames, packets, captions }) {
+    for (const [name, units] of Object.entries({ last_frame_us: frames, last_packet_us: packets, last_caption_us: captions })) {
+      const unit = units.at(-1);
+      if (unit) this.#lastTimes.set(name, unit.time);
+    }
   }
 
   /** Returns false if the bundle continues another rendition, as after a change on only one of two connections. @param {Bundle} bundle */

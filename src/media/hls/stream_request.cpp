@@ -1,5 +1,7 @@
 #include "media/hls/stream_request.h"
 
+#include <absl/strings/numbers.h>
+
 namespace tracksplit {
 
 std::optional<WatchRequest> parse_stream_request(const HttpRequest& request) {
@@ -25,6 +27,17 @@ std::optional<WatchRequest> parse_stream_request(const HttpRequest& request) {
   const std::optional<uint64_t> next_bundle = parse_number(get_parameter("next_bundle"));
   if (!incarnation || !next_bundle) return std::nullopt;
   result.cursor = Cursor{ChannelId{*incarnation}, *next_bundle};
+  const auto parse_timestamp = [&](const std::string& name, std::optional<SourceTime>& timestamp) {
+    if (!request.query.contains(name)) return true;
+    int64_t microseconds = 0;
+    if (!absl::SimpleAtoi(get_parameter(name), &microseconds)) return false;
+    timestamp = SourceTime(Duration(microseconds));
+    return true;
+  };
+  auto& [frame, packet, caption] = result.last_timestamps;
+  if (!parse_timestamp("last_frame_us", frame) || !parse_timestamp("last_packet_us", packet) ||
+      !parse_timestamp("last_caption_us", caption))
+    return std::nullopt;
   return result;
 }
 

@@ -62,8 +62,6 @@ struct PublishRequest {
   ChannelId lost_incarnation = ChannelId::none;
   /// Of the last units that `session.resumed_incarnation` has acknowledged, with the session's offset.
   PerSource<std::optional<SourceTime>> acknowledged_timestamps;
-  /// The publisher keeps acknowledged units, and understands PublishRetention.
-  bool keeps_units = false;
 };
 
 enum class RejectReason : uint8_t {
@@ -125,7 +123,7 @@ struct PublishAck {
 /// Publishers and ingests keep acknowledged units, and processors committed results, for at least this long.
 inline constexpr Duration min_replay_duration = 5s;
 
-/// With PublishRequest::keeps_units, when the value changes: the source time before the last acknowledged
+/// Sent to a publisher when the value changes: the source time before the last acknowledged
 /// unit that some output may not have released yet. It is zero while min_replay_duration covers that.
 struct PublishRetention {
   static constexpr MessageType type = 29;
@@ -170,6 +168,25 @@ struct Cursor {
   bool operator==(const Cursor&) const = default;
 };
 
+/// Of the last frame, packet and caption that a viewer has received. Unlike a Cursor, they name a position in
+/// every log of the broadcast.
+struct TrackTimestamps {
+  std::optional<SourceTime> frame;
+  std::optional<SourceTime> packet;
+  std::optional<SourceTime> caption;
+
+  /// Advances past the units of a bundle.
+  void add_units(const BundleAudio& audio, const BundleVideo& video) {
+    const auto advance = [](std::optional<SourceTime>& timestamp, const std::vector<OutputUnit>& units) {
+      if (!units.empty()) timestamp = std::max(timestamp, std::optional(units.back().unit.timestamp));
+    };
+    advance(frame, video.frames);
+    advance(packet, audio.packets);
+    advance(caption, audio.captions);
+  }
+  bool operator==(const TrackTimestamps&) const = default;
+};
+
 /// Values of WatchRequest::redirect_count that are not counts.
 namespace redirect_counts {
 /// The viewer's edge has just failed. It was probably the channel's root, so the viewer asks for the next
@@ -196,6 +213,8 @@ struct WatchRequest {
   std::optional<RenditionIndex> rendition;
   /// A live salvage follows BundlesSkipped, instead of a WatchAccepted with an incarnation of its own.
   bool accepts_salvage = false;
+  /// With a cursor. Where the viewer has to continue in another log, it gets no unit up to these.
+  TrackTimestamps last_timestamps;
 };
 
 /// Bundles follow from `cursor` on. A change of incarnation, here or in a later WatchAccepted on the same

@@ -146,6 +146,11 @@ bool BundleCache::add_audio(const EncodedAudioPart& part) {
   return true;
 }
 
+Bundle BundleCache::decode_bundle(size_t output_index, BundleIndex index) const {
+  const Entry& entry = get_entry(index);
+  return {index, decode<BundleAudio>(entry.get_audio(output_index)), decode<BundleVideo>(entry.video)};
+}
+
 std::optional<Unit> BundleCache::find_main_unit(size_t output_index, BundleIndex index) const {
   if (index < first_index_ || index >= get_received_end(output_index)) return std::nullopt;
   const Entry& entry = get_entry(index);

@@ -70,6 +70,8 @@ class BundleCache {
   bool add_video(const EncodedVideoPart& part, Instant arrival_time, Instant now);
   bool add_audio(const EncodedAudioPart& part);
 
+  /// Decodes the best rendition of a bundle that the output has received.
+  Bundle decode_bundle(size_t output_index, BundleIndex index) const;
   /// Returns the bundle's frame, or else its first packet, whose timestamp increases from each bundle to the
   /// next. Empty if the output's bundle is not cached, or has only captions.
   std::optional<Unit> find_main_unit(size_t output_index, BundleIndex index) const;

@@ -36,8 +36,8 @@ void ReleaseSchedule::add_bundle(const Arrival& arrival, Instant now) {
   bundles_.push_back({arrival, media_time, offset});
 
   BundleIndex first_changed = index;
-  // A bundle without units shows no progress.
-  for (; arrival.duration > 0us && first_changed > bundles_.get_first() &&
+  // A bundle without units shows no progress. The first bundle has no predecessor to set its pace.
+  for (; arrival.duration > 0us && first_changed > bundles_.get_first() + 1 &&
          index - first_changed < max_advanced_bundle_count;
        --first_changed) {
     Item& earlier = bundles_[first_changed - 1];

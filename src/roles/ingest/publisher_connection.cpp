@@ -223,7 +223,7 @@ void PublisherConnection::handle_message(const InputProgress& message) {
     return close_with_error(*end_cause_);
   }
   if (state_ == State::accepted) {
-    if (request_.keeps_units) writer_->announce_retention(message.replay_duration);
+    writer_->announce_retention(message.replay_duration);
     queue_ack(progress);
   } else if (progress.is_ended && !is_resuming()) {
     return handle_channel_end({});

@@ -18,7 +18,7 @@ class PublisherWriter {
   }
   void queue_ack(const PublishProgress& progress);
   void flush_ack();
-  /// Sends PublishRetention unless this connection has already sent that value.
+  /// Sends PublishRetention if the value has changed.
   void announce_retention(Duration replay_duration) {
     if (std::exchange(replay_duration_, replay_duration) != replay_duration)
       send_message(PublishRetention{replay_duration});
@@ -33,7 +33,7 @@ class PublisherWriter {
   Connection& connection_;
   Instant last_send_time_;
   std::optional<PublishAck> pending_ack_;
-  std::optional<Duration> replay_duration_;
+  Duration replay_duration_{};
   bool is_busy_announced_ = false;
 };
 

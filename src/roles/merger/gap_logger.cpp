@@ -35,6 +35,7 @@ void GapLogger::start_session(bool is_backup) {
   // A backup probably lacks a source that has long been silent, and waiting for it would stall the output.
   for (const Source source : all_sources) {
     if (!is_backup || activity_[source].silence <= start_timeout) activity_[source].silence = 0us;
+    activity_[source].last_arrival_time.reset();
   }
 }
 

@@ -14,6 +14,8 @@ class GapLogger {
   void start_stream(bool is_backup) { is_backup_ = is_backup; }
   /// A unit is about to be logged or rejected. Returns the time since the source's previous one.
   Duration record_arrival(Source source);
+  /// The other source's units have waited `duration` for one of `source`.
+  void add_silence(Source source, Duration duration) { activity_[source].silence += duration; }
   /// A unit of `source` has been logged. `elapsed` is the result of its record_arrival.
   void log_gap_of_other_source(Source source, SourceTime timestamp, Duration elapsed);
   /// Does nothing if the log already rules out the units before `until`.

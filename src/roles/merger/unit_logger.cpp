@@ -50,7 +50,11 @@ bool UnitLogger::log_takeover_offset(const InputQueue& queue, bool is_complete) 
     return true;
   }
   if (!second_source_deadline_) second_source_deadline_ = log_.runtime.now() + max_second_source_lag;
-  return is_complete || log_.runtime.now() >= *second_source_deadline_;
+  if (!is_complete && log_.runtime.now() < *second_source_deadline_) return false;
+  // Video may need the whole timeout after this wait, for its first keyframe.
+  if (second_source == Source::audio) gaps_.add_silence(second_source, max_second_source_lag);
+  log_timestamp_offset(first_unit);
+  return true;
 }
 
 void UnitLogger::log_timestamp_offset(const Unit& first_unit, const Unit* second_unit) {

@@ -596,12 +596,31 @@ TEST_P(OverlappingSuccessorTest, SuccessorThatStaysBehindGivesAnError) {
 TEST_P(OverlappingSuccessorTest, CursorOfAnUnreachableLogDoesNotGoBackInTime) {
   channel.leader = NodeId::none;
   add_channel(successor_id);
+  ViewerOptions options{.cursor = Cursor{first_channel, 40}};
+  const Bundle last_bundle = ScriptedChannel::make_bundle(first_channel, 39, 0);
+  options.last_timestamps.add_units(last_bundle.audio, last_bundle.video);
+  const Recording& recording = add_viewer(options);
+  simulation.run_for(3s);
+  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{successor_id, 60}));
+}
+
+TEST_P(OverlappingSuccessorTest, ViewerBringsItsTimestampsToAnEdgeThatCannotReadItsLog) {
+  const Recording& recording = add_viewer();
+  simulation.run_for(1610ms);
+  channel.leader = NodeId::none;
+  edges.front().host->pause();
+  recording.viewer->set_addresses({add_edge().address});
+  add_channel(successor_id);
+  simulation.run_for(4s);
+  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 0}, Cursor{successor_id, 60}));
+}
+
+TEST_P(OverlappingSuccessorTest, CursorWithoutTimestampsContinuesAtTheStartOfTheSuccessor) {
+  channel.leader = NodeId::none;
+  add_channel(successor_id);
   const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 40}});
   simulation.run_for(3s);
-  ASSERT_FALSE(recording.accepted_cursors.empty());
-  EXPECT_KNOWN_ISSUE(recording.accepted_cursors.back() == Cursor{successor_id, 0})
-      << "the edge does not know the viewer's last timestamp";
-  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{successor_id, 60}));
+  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{successor_id, 0}));
 }
 
 TEST_P(ViewerSessionTest, HeldBundlesDoNotCountTowardsTheCacheLimit) {

@@ -96,8 +96,8 @@ TEST_F(IngestFailoverTest, IngestAndPublisherKeepTheLastFiveSeconds) {
   const auto get_retained_size = [&] {
     return ingests[0]->get_status().gauges.at("retained_byte_count").get<size_t>();
   };
-  size_t expected_size = 0;
-  for (const Unit& unit : std::span(published).last(2 * 5s / 20ms)) expected_size += unit.payload.size();
+  // Only the first frame is a keyframe, so every frame is a reference.
+  const size_t expected_size = (published.size() / 2 + 5s / 20ms) * published.front().payload.size();
   EXPECT_NEAR(publisher->get_retained_size(), expected_size, expected_size / 50);
   EXPECT_NEAR(get_retained_size(), expected_size, expected_size / 50);
 

@@ -78,6 +78,10 @@ void FakeMerger::handle_message(Link& link, const OpenInput& message) {
   const PublisherSession& session = message.session;
   sessions_[{link.get_id(), message.stream.serial}] = session;
   FakeLog& log = state_.logs[message.stream.channel];
+  if (message.is_probe) {
+    const ErrorCode code = log.progress.is_ended ? ErrorCode::channel_ended : ErrorCode::invalid_request;
+    return link.send(CloseStream{message.stream, {.code = code}});
+  }
   if (is_leading(message.stream.channel) && log.session_id != session.id &&
       session.resumed_incarnation == ChannelId::none) {
     log.session_id = session.id;

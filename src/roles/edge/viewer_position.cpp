@@ -1,0 +1,103 @@
+#include "roles/edge/viewer_position.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "roles/edge/feed_selection.h"
+
+namespace tracksplit {
+namespace {
+
+/// For this long after a viewer attaches to a feed, the eviction of its next bundle moves it to a replay feed
+/// instead of closing it with `too_slow`.
+constexpr Duration catch_up_timeout = default_timing.get_stall_timeout();
+
+}  // namespace
+
+void ViewerPosition::start_incarnation(ChannelId channel, std::optional<BundleIndex> first_bundle) {
+  channel_ = channel;
+  next_bundle_ = first_bundle;
+  if (is_streaming()) state_ = State::restarting;
+  attach_to_feed(context_.feeds.get_live_feed(*find_channel(), first_bundle.has_value()));
+}
+
+void ViewerPosition::attach_to_feed(Feed& feed) {
+  feed_ = &feed;
+  writer_.clear_blocked();
+  attach_time_ = context_.runtime.get_observed_time();
+  is_streaming() ? feed.attach_to_output(reader_, output_index_) : feed.attach_reader(reader_);
+}
+
+void ViewerPosition::detach_from_feed() {
+  reader_.unlink();
+  feed_ = nullptr;
+}
+
+std::optional<ReadResult> ViewerPosition::select_next_feed() {
+  if (!next_bundle_) return std::nullopt;
+  const bool has_left_live_feed = !feed_->get_range() && !can_read_live(*feed_, *next_bundle_);
+  if (has_left_live_feed && is_streaming() && writer_.is_blocked() && !request_.pin_incarnation &&
+      get_feed_age() >= catch_up_timeout)
+    return make_too_slow_error();
+  auto selection = select_feed(context_, *feed_, channel_, *next_bundle_, writer_.get_protocol());
+  if (auto* error = std::get_if<Error>(&selection)) return std::move(*error);
+  Feed* feed = std::get<Feed*>(selection);
+  if (feed == nullptr) return std::nullopt;
+  attach_to_feed(*feed);
+  return ReadAgain{};
+}
+
+std::optional<size_t> ViewerPosition::find_output_index() const {
+  if (request_.language.empty()) return 0;
+  const std::vector<std::string>& languages = feed_->get_languages();
+  const auto found = std::ranges::find(languages, request_.language);
+  return found == languages.end() ? std::nullopt : std::optional<size_t>(found - languages.begin());
+}
+
+std::optional<Error> ViewerPosition::try_accept(ChannelId incarnation, bool is_hedging) {
+  const std::vector<std::string>& languages = feed_->get_languages();
+  if (request_.language.empty()) request_.language = languages.front();
+  const std::optional<size_t> output_index = find_output_index();
+  if (!output_index) {
+    return Error{.code = ErrorCode::unknown_language,
+                 .message = fmt::format("the channel's languages are {}", fmt::join(languages, ", "))};
+  }
+  output_index_ = *output_index;
+  const BundleCache& cache = *feed_->get_cache();
+  // A viewer that hedges keeps its previous edge until this one has caught up.
+  if (is_hedging && next_bundle_ > cache.get_video_end() && feed_->is_incomplete() &&
+      get_feed_age() < context_.options.links.silence_timeout)
+    return std::nullopt;
+  if (!next_bundle_) next_bundle_ = writer_.choose_first_bundle(cache, output_index_);
+  // Without a join point, the viewer waits for the next one, unless the stream has ended.
+  if (!next_bundle_ && feed_->is_ended()) next_bundle_ = cache.get_video_end();
+  if (!next_bundle_) return std::nullopt;
+  state_ = State::streaming;
+  attach_to_feed(*feed_);
+  restart_stream({incarnation, *next_bundle_});
+  return std::nullopt;
+}
+
+void ViewerPosition::restart_stream(const Cursor& cursor) {
+  stream_incarnation_ = cursor.incarnation;
+  next_bundle_ = cursor.next_bundle;
+  writer_.start_stream(*feed_, cursor, request_.language);
+}
+
+bool ViewerPosition::send_bundles() {
+  if (writer_.is_suspended()) writer_.announce_suspension(*feed_, output_index_);
+  return writer_.send_bundles(*feed_, output_index_, *next_bundle_);
+}
+
+bool ViewerPosition::has_all_bundles() const {
+  return feed_->get_cache() == nullptr || next_bundle_ >= feed_->get_cache()->get_received_end(output_index_);
+}
+
+Error ViewerPosition::make_too_slow_error() const {
+  ++context_.counters.slow_viewer_count;
+  return {.code = ErrorCode::too_slow,
+          .message = fmt::format("the viewer reads too slowly: next_bundle={} released_end={}", *next_bundle_,
+                                 feed_->get_cache()->get_released_end(output_index_))};
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <variant>
+
+#include "roles/edge/viewer_writer.h"
+
+namespace tracksplit {
+
+/// Nothing more can be done until the feed changes or a timer expires.
+struct AwaitFeed {};
+/// The viewer has moved to another feed or bundle, which is read at once.
+struct ReadAgain {};
+/// Ends one pass over a viewer's feed. With an Error or WatchEnded, the session sends that and closes. A step
+/// that returns no result lets the next step run.
+using ReadResult = std::variant<AwaitFeed, ReadAgain, Error, WatchEnded>;
+
+/// Where one viewer reads: an incarnation, an output, the next bundle, and the feed that has that bundle.
+class ViewerPosition {
+ public:
+  enum class State : uint8_t {
+    /// The viewer has not been sent WatchAccepted yet.
+    starting,
+    streaming,
+    /// It has been accepted before, but not in the current incarnation.
+    restarting,
+  };
+
+  /// The feeds notify `reader`. The arguments must outlive the position.
+  ViewerPosition(ViewerContext& context, WatchRequest& request, ViewerWriter& writer, FeedReader& reader)
+      : context_(context), request_(request), writer_(writer), reader_(reader) {}
+
+  /// Without `first_bundle`, the viewer starts at a join point.
+  void start_incarnation(ChannelId channel, std::optional<BundleIndex> first_bundle);
+  void attach_to_feed(Feed& feed);
+  void detach_from_feed();
+  /// Moves to the live or a replay feed if that has the next bundle. Requires a cache.
+  std::optional<ReadResult> select_next_feed();
+  /// Sends WatchAccepted for `incarnation` once the first bundle is known. Requires a cache.
+  std::optional<Error> try_accept(ChannelId incarnation, bool is_hedging);
+  /// Sends WatchAccepted for a `cursor` that continues the stream.
+  void restart_stream(const Cursor& cursor);
+  /// Returns whether it sent any. Requires State::streaming.
+  bool send_bundles();
+  void set_next_bundle(BundleIndex index) { next_bundle_ = index; }
+
+  ViewerContext& get_context() const { return context_; }
+  const WatchRequest& get_request() const { return request_; }
+  ViewerWriter& get_writer() const { return writer_; }
+  State get_state() const { return state_; }
+  bool is_streaming() const { return state_ == State::streaming; }
+  ChannelId get_channel() const { return channel_; }
+  const ChannelEntry* find_channel() const { return context_.directory.find_channel(channel_); }
+  /// Of the latest WatchAccepted.
+  ChannelId get_stream_incarnation() const { return stream_incarnation_; }
+  Feed& get_feed() const { return *feed_; }
+  /// Empty until the join point is known.
+  std::optional<BundleIndex> get_next_bundle() const { return next_bundle_; }
+  /// Valid once the viewer has been accepted.
+  size_t get_output_index() const { return output_index_; }
+  /// Returns nothing if the feed lacks the requested language.
+  std::optional<size_t> find_output_index() const;
+  /// The feed has received no bundle from the next one on.
+  bool has_all_bundles() const;
+  bool is_beyond_range() const { return feed_->get_range() && next_bundle_ >= feed_->get_range()->end; }
+  /// The observed time since the viewer attached to its feed.
+  Duration get_feed_age() const { return context_.runtime.get_observed_time() - attach_time_; }
+  /// Counts the viewer as too slow.
+  Error make_too_slow_error() const;
+
+ private:
+  ViewerContext& context_;
+  WatchRequest& request_;
+  ViewerWriter& writer_;
+  FeedReader& reader_;
+  Feed* feed_ = nullptr;
+  std::optional<BundleIndex> next_bundle_;
+  size_t output_index_ = 0;
+  ChannelId channel_ = ChannelId::none;
+  ChannelId stream_incarnation_ = ChannelId::none;
+  Instant attach_time_;
+  State state_ = State::starting;
+};
+
+/// A viewer that can be sent nothing for this long is closed.
+inline constexpr Duration viewer_stall_timeout = 2 * default_timing.close_timeout;
+
+}  // namespace tracksplit
