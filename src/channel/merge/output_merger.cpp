@@ -169,7 +169,10 @@ void OutputMerger::describe_arrival(const TrackBuffers& buffers, VideoRelease& r
   const auto& [frames, packets] = buffers.get_units();
   if (start.video < end.video) release.arrivals.video = frames[start.video].arrival;
   // A bundle without audio may carry the captions of earlier packets.
-  if (end.audio > packets.get_first()) release.arrivals.audio = packets[end.audio - 1].arrival;
+  if (end.audio > packets.get_first()) {
+    release.arrivals.audio = packets[end.audio - 1].arrival;
+    release.last_packet_timestamp = packets[end.audio - 1].unit.timestamp;
+  }
   // A slide lasts until the next one only if no audio shows the time in between.
   const Source source = start.audio < end.audio ? Source::audio : Source::video;
   for (Position position = start[source]; position < end[source]; ++position) {

@@ -20,6 +20,7 @@ struct VideoRelease {
   Duration duration{};
   /// Of the last unit of each source on which the bundle depends.
   PerSource<std::optional<ArrivalStamp>> arrivals;
+  SourceTime last_packet_timestamp;
 };
 
 struct AudioRelease {

@@ -200,17 +200,30 @@ struct OutputCaughtUp {
   StreamKey stream;
 };
 
-/// When the last unit of a bundle reached an ingest. The channel's delays count from then.
-struct BundleArrival {
-  /// Lets the receiver measure the sender's clock.
-  ClockReading send_time;
-  /// On that clock. It is never earlier than the arrival.
-  Duration unix_time{};
+/// When the units of a bundle reached an ingest, at the latest. The channel's delays count from then.
+template <class Time>
+struct BundleArrivalOf {
+  struct UnitArrival {
+    Time time{};
+    SourceTime timestamp;
+  };
+
+  /// The last unit of each source on which the bundle depends.
+  PerSource<std::optional<UnitArrival>> units;
   /// See ArrivalStamp.
-  bool is_delay_enforced = false;
+  bool is_delay_enforced = true;
   /// See VideoRelease.
   SourceTime timestamp;
   Duration duration{};
+};
+/// On this node's monotonic clock.
+using BundleArrival = BundleArrivalOf<Instant>;
+
+struct SentArrival {
+  /// Lets the receiver measure the sender's clock.
+  ClockReading send_time;
+  /// In Unix time on that clock.
+  BundleArrivalOf<Duration> arrival;
 };
 
 /// Sent once per bundle, in order, before the bundle's first AudioPart.
@@ -224,7 +237,7 @@ struct VideoPartOf {
   /// The frames are the raw input of a privacy stage.
   bool is_private = false;
   /// Set if the channel has a delay. Without it, the delay counts from the receipt of this part.
-  std::optional<BundleArrival> arrival;
+  std::optional<SentArrival> arrival;
   Body body;
 };
 using VideoPart = VideoPartOf<BundleVideo>;

@@ -74,17 +74,16 @@ void BundleCache::set_delays(Duration playout_delay, const std::vector<Duration>
   backlog_end_ = backlog_end;
 }
 
-bool BundleCache::add_video(const EncodedVideoPart& part, Instant arrival_time, Instant now) {
+bool BundleCache::add_video(const EncodedVideoPart& part, const BundleArrival& arrival, Instant now) {
   if (part.index < get_video_end()) return false;
   if (part.index > get_video_end()) {
     throw ProtocolError(fmt::format("video part index={} skips index={}", part.index, get_video_end()));
   }
   Entry entry{.is_join_point = part.is_join_point, .frame_prefixes = std::vector<Bytes>(outputs_.size())};
   split_video(entry, part);
-  const BundleArrival arrival = part.arrival.value_or(BundleArrival{.is_delay_enforced = true});
-  schedule_.add_bundle({arrival_time, arrival.is_delay_enforced, arrival.timestamp, arrival.duration}, now);
+  schedule_.add_bundle(arrival, now);
   // No later join point is due.
-  if (schedule_.get_playout_delay() > 0us && arrival_time + schedule_.get_playout_delay() > now)
+  if (schedule_.get_playout_delay() > 0us && schedule_.get_playout_time(part.index) > now)
     backlog_end_ = std::min(backlog_end_, part.index);
   for (RenditionIndex index = 0; index < max_rendition_count && !entry.has_replay; ++index)
     video_sizes_[index] += entry.get_video(index).size();

@@ -66,8 +66,7 @@ class BundleCache {
   bool is_awaiting_backlog() const { return get_video_end() < backlog_end_; }
 
   /// These return false for a duplicate, and throw ProtocolError for a part that skips an index.
-  /// `arrival_time` is that of the part's BundleArrival, or else of its receipt.
-  bool add_video(const EncodedVideoPart& part, Instant arrival_time, Instant now);
+  bool add_video(const EncodedVideoPart& part, const BundleArrival& arrival, Instant now);
   bool add_audio(const EncodedAudioPart& part);
 
   /// Decodes the best rendition of a bundle that the output has received.

@@ -63,14 +63,16 @@ void Feed::handle_message(const SubscribeAccepted& accepted) {
   notify_all_readers();
 }
 
-void Feed::handle_message(const EncodedVideoPart& part, std::optional<Instant> arrival_time) {
+void Feed::handle_message(const EncodedVideoPart& part, std::optional<BundleArrival> arrival) {
   if (!cache_) throw ProtocolError("a video part precedes SubscribeAccepted");
   if (range_ && part.index >= range_->end) return;
   if (part.index == cache_->get_video_end() && !timestamp_guard_.check_part(part))
     return handle_divergence(part.index);
-  if (!arrival_time && cache_->get_schedule().has_delay())
-    arrival_time = runtime_.read_clocks().monotonic_time;
-  if (!cache_->add_video(part, arrival_time.value_or(runtime_.now()), runtime_.now())) return;
+  if (!arrival) {
+    arrival.emplace();
+    if (cache_->get_schedule().has_delay()) arrival->units.video = {runtime_.read_clocks().monotonic_time};
+  }
+  if (!cache_->add_video(part, *arrival, runtime_.now())) return;
   if (const BundleCache::Entry& entry = cache_->get_entry(part.index); entry.frame_duration > 0us)
     sample_frame(FramePoint::edge_received, channel_, entry.frame_timestamp);
   const std::optional<Instant> previous_time = std::exchange(last_bundle_time_, runtime_.now());

@@ -61,8 +61,8 @@ class Feed {
   /// Returns the subscription that continues this feed.
   Subscribe make_subscription(uint64_t serial);
   void handle_message(const SubscribeAccepted& accepted);
-  /// `arrival_time` is that of the part's BundleArrival on this node's clock.
-  void handle_message(const EncodedVideoPart& part, std::optional<Instant> arrival_time = {});
+  /// `arrival` is that of the part, on this node's clock. Without it, the delays count from now.
+  void handle_message(const EncodedVideoPart& part, std::optional<BundleArrival> arrival = {});
   void handle_message(const EncodedAudioPart& part);
   void handle_message(const OutputSuspension& suspension);
   void handle_message(const OutputEnded& ended);

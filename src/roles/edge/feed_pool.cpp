@@ -5,6 +5,7 @@
 #include "adapters/directory/control_link.h"
 #include "adapters/directory/incarnations.h"
 #include "adapters/directory/orphans.h"
+#include "adapters/links/sent_arrival.h"
 #include "protocol/peer/live_salvage.h"
 
 namespace tracksplit {
@@ -137,7 +138,10 @@ bool FeedPool::handle_frame(Link& link, const Frame& frame) {
         if (route->is_tracking_leader) leaders_.confirm_leader(message.stream.channel);
       }
       if constexpr (std::is_same_v<Message, EncodedVideoPart>) {
-        route->feed->handle_message(message, find_arrival_time(message));
+        std::optional<BundleArrival> arrival;
+        if (message.arrival)
+          arrival = receive_arrival(clocks_, *message.arrival, runtime_.read_clocks().monotonic_time);
+        route->feed->handle_message(message, arrival);
       } else {
         route->feed->handle_message(message);
       }
@@ -147,13 +151,6 @@ bool FeedPool::handle_frame(Link& link, const Frame& frame) {
   return dispatch_frame<EncodedAudioPart, EncodedVideoPart, SubscribeAccepted, OutputSuspension, OutputEnded,
                         OutputCaughtUp, CloseStream>(frame, handle_message) ||
          leaders_.handle_frame(link, frame);
-}
-
-std::optional<Instant> FeedPool::find_arrival_time(const EncodedVideoPart& part) {
-  if (!part.arrival) return std::nullopt;
-  clocks_.add_measurement(part.arrival->send_time);
-  return clocks_.convert_to_local_time({part.arrival->send_time.clock, part.arrival->unix_time},
-                                       runtime_.read_clocks().monotonic_time);
 }
 
 void FeedPool::handle_link_up(Link& link) {

@@ -99,8 +99,6 @@ class FeedPool {
   Route* find_live_route(ChannelId channel) const;
   Route* find_route(const Link& link, const StreamKey& stream) const;
 
-  std::optional<Instant> find_arrival_time(const EncodedVideoPart& part);
-
   void follow_leader(Route& route);
   void follow_relay(Route& route, Link& link);
   /// Follows the relay once that has the feed's next bundle.

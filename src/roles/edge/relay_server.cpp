@@ -1,5 +1,7 @@
 #include "roles/edge/relay_server.h"
 
+#include "adapters/links/sent_arrival.h"
+
 namespace tracksplit {
 namespace {
 
@@ -97,15 +99,8 @@ class RelayServer::Subscriber final : public FeedReader {
                           .index = index,
                           .is_join_point = entry.is_join_point,
                           .body = {entry.get_video(all_renditions)}};
-    if (cache.get_schedule().has_delay()) {
-      const ReleaseSchedule::Arrival& arrival = cache.get_schedule().get_arrival(index);
-      NodeClocks& clocks = server_.feeds_.get_clocks();
-      part.arrival = {.send_time = clocks.read_own_clock(),
-                      .unix_time = clocks.convert_to_unix_time(arrival.time),
-                      .is_delay_enforced = arrival.is_delay_enforced,
-                      .timestamp = arrival.timestamp,
-                      .duration = arrival.duration};
-    }
+    if (cache.get_schedule().has_delay())
+      part.arrival = make_sent_arrival(server_.feeds_.get_clocks(), cache.get_schedule().get_arrival(index));
     link_.send(part);
   }
 

@@ -7,6 +7,8 @@ namespace {
 
 /// A delay hides a stall of half its length, or of this if that is more.
 constexpr Duration min_hidden_stall = 2s;
+/// A source that catches up by more shows a stall, which has also delayed the other one.
+constexpr Duration max_jitter = 100ms;
 /// Bounds the work for each bundle of a publisher that keeps sending faster than real time.
 constexpr BundleIndex max_advanced_bundle_count = 2048;
 
@@ -21,41 +23,72 @@ ReleaseSchedule::ReleaseSchedule(BundleIndex first_index, Duration playout_delay
       max_advance_(playout_delay > 0us ? std::max(playout_delay / 2, min_hidden_stall) : max_delay_),
       bundles_(first_index) {}
 
-void ReleaseSchedule::add_bundle(const Arrival& arrival, Instant now) {
+void ReleaseSchedule::add_bundle(const BundleArrival& arrival, Instant now) {
   if (!has_delay()) return;
   const BundleIndex index = bundles_.get_end();
-  Duration media_time{};
-  if (!bundles_.empty()) {
+  const Item* previous = bundles_.empty() ? nullptr : &bundles_[index - 1];
+  Item item{arrival};
+  if (previous != nullptr) {
     // Pairing moves a bundle's timestamp by up to max_skew from that of its audio.
-    const Item& previous = bundles_[index - 1];
-    const Duration step = arrival.timestamp - previous.arrival.timestamp;
-    const bool is_continuous = step <= previous.arrival.duration + 2 * max_skew;
-    media_time = previous.media_time + (is_continuous ? step : previous.arrival.duration);
+    const Duration step = arrival.timestamp - previous->arrival.timestamp;
+    const bool is_continuous = step <= previous->arrival.duration + 2 * max_skew;
+    item.media_time = previous->media_time + (is_continuous ? step : previous->arrival.duration);
   }
-  const Duration offset = arrival.time.time_since_epoch() - media_time;
-  bundles_.push_back({arrival, media_time, offset});
+  for (const Source source : all_sources) {
+    SourceItem& source_item = item.sources[source];
+    if (previous != nullptr) source_item.timestamp = previous->sources[source].timestamp;
+    const auto& unit = arrival.units[source];
+    if (!unit || (unit->timestamp == source_item.timestamp && !arrival.is_delay_enforced)) continue;
+    const Duration offset =
+        unit->time.time_since_epoch() - item.media_time - (unit->timestamp - arrival.timestamp);
+    source_item = {
+        .has_unit = true, .arrival_offset = offset, .min_offset = offset, .timestamp = unit->timestamp};
+  }
+  bundles_.push_back(item);
 
-  BundleIndex first_changed = index;
-  // A bundle without units shows no progress. The first bundle has no predecessor to set its pace.
-  for (; arrival.duration > 0us && first_changed > bundles_.get_first() + 1 &&
-         index - first_changed < max_advanced_bundle_count;
-       --first_changed) {
-    Item& earlier = bundles_[first_changed - 1];
-    if (earlier.min_offset <= offset || earlier.start_time + max_delay_ <= now) break;
-    earlier.min_offset = offset;
+  const BundleIndex first_changed =
+      std::min(lower_min_offsets(Source::video, now), lower_min_offsets(Source::audio, now));
+  for (BundleIndex changed = first_changed; changed <= index; ++changed) {
+    for (const Source source : all_sources) update_start_time(changed, source);
   }
-  for (; first_changed <= index; ++first_changed) update_start_time(first_changed);
 }
 
-void ReleaseSchedule::update_start_time(BundleIndex index) {
+BundleIndex ReleaseSchedule::lower_min_offsets(Source source, Instant now) {
+  const BundleIndex last = bundles_.get_end() - 1;
+  const SourceItem& latest = bundles_[last].sources[source];
+  BundleIndex first_changed = last;
+  if (!latest.has_unit || bundles_[last].arrival.is_delay_enforced) return first_changed;
+  // The first bundle has no predecessor to set its pace.
+  for (BundleIndex end = last; end > bundles_.get_first() + 1 && last - end < max_advanced_bundle_count;
+       --end) {
+    Item& item = bundles_[end - 1];
+    SourceItem& earlier = item.sources[source];
+    if (!earlier.has_unit) continue;
+    if (earlier.min_offset <= latest.arrival_offset || item.get_start_time() + max_delay_ <= now) break;
+    earlier.min_offset = latest.arrival_offset;
+    first_changed = end - 1;
+  }
+  return first_changed;
+}
+
+void ReleaseSchedule::update_start_time(BundleIndex index, Source source) {
   Item& item = bundles_[index];
-  item.start_time = item.arrival.time;
-  if (item.arrival.is_delay_enforced || index == bundles_.get_first()) return;
-  const Item& previous = bundles_[index - 1];
-  const Instant paced_time = previous.start_time + (item.media_time - previous.media_time);
-  const Instant earliest_time =
-      std::max({paced_time, Instant(item.min_offset + item.media_time), item.arrival.time - max_advance_});
-  item.start_time = std::min(earliest_time, item.arrival.time);
+  SourceItem& unit = item.sources[source];
+  const SourceItem previous =
+      index == bundles_.get_first() ? SourceItem{} : bundles_[index - 1].sources[source];
+  if (!unit.has_unit) {
+    unit.start_offset = previous.start_offset;
+    unit.start_time = previous.start_time;
+    return;
+  }
+  Duration advance{};
+  if (previous.timestamp && !item.arrival.is_delay_enforced) {
+    const Duration shared_gain = std::max(item.sources.video.get_gain(), item.sources.audio.get_gain());
+    const Duration lateness = std::max(unit.arrival_offset - previous.start_offset, 0us);
+    advance = std::min({shared_gain > max_jitter ? shared_gain : unit.get_gain(), lateness, max_advance_});
+  }
+  unit.start_offset = unit.arrival_offset - advance;
+  unit.start_time = item.arrival.units[source]->time - advance;
 }
 
 void ReleaseSchedule::drop_bundles_before(BundleIndex index) {

@@ -173,8 +173,8 @@ void ViewerSession::resolve_channel() {
   if (!result) return;
   if (const auto* error = std::get_if<Error>(&*result)) return close(*error);
   const auto& target = std::get<WatchTarget>(*result);
-  if (const auto refusal =
-          context_.admission.admit_viewer(request_, target.incarnation, writer_.get_protocol(), is_internal_))
+  if (const auto refusal = context_.admission.admit_viewer(request_, target.incarnation,
+                                                           writer_.get_protocol(), writer_.is_internal()))
     return close(*refusal);
   ++context_.counters.admitted_viewer_count;
   set_state(State::watching);

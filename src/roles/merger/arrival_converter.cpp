@@ -14,33 +14,34 @@ ArrivalConverter::ArrivalConverter(Runtime& runtime, NodeClocks& clocks, const S
   }
 }
 
-std::optional<Instant> ArrivalConverter::find_arrival_time(const Stamps& stamps, bool is_inherited) const {
-  std::optional<Instant> latest_time;
-  for (const Source source : all_sources) {
-    if (!stamps[source]) continue;
-    const ClockReading& reading = stamps[source]->time;
-    // Only an earlier release has logged units without a clock.
-    const Instant receipt_time =
-        is_inherited || reading.clock == ClockId::none ? start_time_ : runtime_.read_clocks().monotonic_time;
-    latest_time = std::max(latest_time, std::optional(clocks_.convert_to_local_time(reading, receipt_time)));
-  }
-  return latest_time;
+Instant ArrivalConverter::convert_stamp(const ArrivalStamp& stamp, bool is_inherited) const {
+  // Only an earlier release has logged units without a clock.
+  is_inherited |= stamp.time.clock == ClockId::none;
+  return clocks_.convert_to_local_time(stamp.time,
+                                       is_inherited ? start_time_ : runtime_.read_clocks().monotonic_time);
 }
 
 bool ArrivalConverter::is_due(const Stamps& stamps, Duration delay) const {
-  return find_arrival_time(stamps, /*is_inherited=*/false).value_or(start_time_) + delay <= runtime_.now();
+  // The checkpoints of an earlier release have no stamps.
+  if (!stamps.video && !stamps.audio) return start_time_ + delay <= runtime_.now();
+  return std::ranges::all_of(all_sources, [&](Source source) {
+    return !stamps[source] ||
+           convert_stamp(*stamps[source], /*is_inherited=*/false) + delay <= runtime_.now();
+  });
 }
 
-BundleArrival ArrivalConverter::describe_arrival(const VideoRelease& release, Duration max_delay) const {
-  const Instant time = find_arrival_time(release.arrivals, release.bundle < inherited_bundle_end_)
-                           .value_or(runtime_.now() - max_delay);
-  const ClockReading send_time = clocks_.read_own_clock();
-  const auto& [video, audio] = release.arrivals;
-  return {.send_time = send_time,
-          .unix_time = clocks_.convert_to_unix_time(time),
-          .is_delay_enforced = (video && video->is_delay_enforced) || (audio && audio->is_delay_enforced),
-          .timestamp = release.timestamp,
-          .duration = release.duration};
+SentArrival ArrivalConverter::describe_arrival(const VideoRelease& release) const {
+  BundleArrival arrival{
+      .is_delay_enforced = false, .timestamp = release.timestamp, .duration = release.duration};
+  const PerSource<SourceTime> timestamps{release.timestamp, release.last_packet_timestamp};
+  for (const Source source : all_sources) {
+    const std::optional<ArrivalStamp>& stamp = release.arrivals[source];
+    if (!stamp) continue;
+    arrival.units[source] = {convert_stamp(*stamp, release.bundle < inherited_bundle_end_),
+                             timestamps[source]};
+    arrival.is_delay_enforced |= stamp->is_delay_enforced;
+  }
+  return make_sent_arrival(clocks_, arrival);
 }
 
 }  // namespace tracksplit

@@ -1,8 +1,7 @@
 #pragma once
 
-#include "adapters/links/node_clocks.h"
+#include "adapters/links/sent_arrival.h"
 #include "channel/merge/output_merger.h"
-#include "protocol/peer/stream_messages.h"
 
 namespace tracksplit {
 
@@ -17,11 +16,10 @@ class ArrivalConverter {
 
   /// Returns true if all of `stamps`, which the log holds, are at least `delay` old.
   bool is_due(const Stamps& stamps, Duration delay) const;
-  /// A bundle without any stamp is described as `max_delay` old.
-  BundleArrival describe_arrival(const VideoRelease& release, Duration max_delay) const;
+  SentArrival describe_arrival(const VideoRelease& release) const;
 
  private:
-  std::optional<Instant> find_arrival_time(const Stamps& stamps, bool is_inherited) const;
+  Instant convert_stamp(const ArrivalStamp& stamp, bool is_inherited) const;
 
   Runtime& runtime_;
   NodeClocks& clocks_;

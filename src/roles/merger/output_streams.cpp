@@ -184,8 +184,8 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
                                               &audio->audio});
   } else if (const auto* video = std::get_if<VideoRelease>(&release)) {
     if (!advance_cursor(video->bundle, subscription.next_video)) return;
-    std::optional<BundleArrival> arrival;
-    if (max_viewer_delay_ > 0us) arrival = arrivals_.describe_arrival(*video, max_viewer_delay_);
+    std::optional<SentArrival> arrival;
+    if (max_viewer_delay_ > 0us) arrival = arrivals_.describe_arrival(*video);
     link.send(VideoPartOf<const BundleVideo*>{
         subscription.stream, video->bundle, video->is_join_point, video->is_private, arrival,
         video->held_picture.frames.empty() ? &video->video : &video->held_picture});

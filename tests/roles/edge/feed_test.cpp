@@ -12,8 +12,9 @@ class DelayedFeedTest : public testing::Test {
   DelayedFeedTest() { feed.handle_message(SubscribeAccepted{.languages = {"es"}, .playout_delay = 10s}); }
 
   void receive_bundle(BundleIndex index, std::optional<Instant> arrival_time) {
-    feed.handle_message(EncodedVideoPart{.index = index, .body = {encode_to_bytes(BundleVideo{})}},
-                        arrival_time);
+    std::optional<BundleArrival> arrival;
+    if (arrival_time) arrival.emplace().units.video = {*arrival_time};
+    feed.handle_message(EncodedVideoPart{.index = index, .body = {encode_to_bytes(BundleVideo{})}}, arrival);
     feed.handle_message(EncodedAudioPart{.index = index, .body = {encode_to_bytes(BundleAudio{})}});
   }
   BundleIndex count_released_after(Duration duration) {

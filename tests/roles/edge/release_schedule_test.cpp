@@ -29,6 +29,13 @@ struct ScheduleCase {
   bool is_delay_enforced = false;
 };
 
+BundleArrival make_arrival(Instant time, Duration timestamp, Duration duration,
+                           bool is_delay_enforced = false) {
+  BundleArrival arrival{{}, is_delay_enforced, SourceTime(timestamp), duration};
+  arrival.units.audio = {time, arrival.timestamp};
+  return arrival;
+}
+
 Duration delay_by_stall(Duration timestamp) { return timestamp >= 3900ms && timestamp < 7s ? 7s : timestamp; }
 
 Duration delay_by_congestion(Duration timestamp) {
@@ -85,26 +92,26 @@ INSTANTIATE_TEST_SUITE_P(, ReleaseScheduleTest, testing::ValuesIn(list_cases()),
 
 TEST_P(ReleaseScheduleTest, BundlesLeaveOnTime) {
   const ScheduleCase& test_case = GetParam();
-  std::vector<ReleaseSchedule::Arrival> arrivals;
+  std::vector<BundleArrival> arrivals;
   for (const BundleRun& run : test_case.runs) {
     for (Duration timestamp = run.start; timestamp < run.end; timestamp += run.step) {
-      arrivals.push_back({Instant(test_case.get_arrival_time(timestamp)), test_case.is_delay_enforced,
-                          SourceTime(timestamp), run.duration});
+      arrivals.push_back(make_arrival(Instant(test_case.get_arrival_time(timestamp)), timestamp, run.duration,
+                                      test_case.is_delay_enforced));
     }
   }
   ReleaseSchedule schedule(0, playout_delay);
   size_t added_count = 0;
   size_t released_count = 0;
   for (Instant now; released_count < arrivals.size(); now += 1ms) {
-    for (; added_count < arrivals.size() && arrivals[added_count].time <= now; ++added_count)
+    for (; added_count < arrivals.size() && arrivals[added_count].units.audio->time <= now; ++added_count)
       schedule.add_bundle(arrivals[added_count], now);
     for (; released_count < added_count && schedule.get_release_time(released_count, 0) <= now;
          schedule.drop_bundles_before(++released_count)) {
-      const ReleaseSchedule::Arrival& arrival = arrivals[released_count];
+      const BundleArrival& arrival = arrivals[released_count];
       const Duration timestamp = arrival.timestamp.time_since_epoch();
       SCOPED_TRACE(testing::Message() << "timestamp_ms=" << timestamp / 1ms);
-      ASSERT_GE((now - arrival.time) / 1ms, test_case.min_hold_time / 1ms);
-      ASSERT_LE((now - arrival.time) / 1ms, playout_delay / 1ms);
+      ASSERT_GE((now - arrival.units.audio->time) / 1ms, test_case.min_hold_time / 1ms);
+      ASSERT_LE((now - arrival.units.audio->time) / 1ms, playout_delay / 1ms);
       if (!test_case.is_hidden) continue;
       ASSERT_NEAR((now.time_since_epoch() - timestamp) / 1ms, playout_delay / 1ms, 12);
     }
@@ -119,7 +126,7 @@ TEST(ReleaseSchedule, FollowsThePublishersClockOverHoursAndIgnoresJitter) {
     };
     for (int64_t index = 0; index < int64_t{3} * 3600 * 25; ++index) {
       const Instant now = get_due_time(index) + index % 7 * 5ms;
-      schedule.add_bundle({now, false, SourceTime(index * 40ms), 40ms}, now);
+      schedule.add_bundle(make_arrival(now, index * 40ms, 40ms), now);
       if (index < 18) continue;
       ASSERT_LT(std::chrono::abs(schedule.get_release_time(index - 18, 0) - get_due_time(index - 18) - 800ms),
                 3ms)
@@ -129,9 +136,32 @@ TEST(ReleaseSchedule, FollowsThePublishersClockOverHoursAndIgnoresJitter) {
   }
 }
 
+/// Returns the release time less the delay of the slide at 4 s, which follows one at 0 s.
+Duration schedule_slide(Duration video_lag, const std::function<Duration(Duration)>& get_arrival_time) {
+  ReleaseSchedule schedule(0, playout_delay);
+  for (Duration timestamp{}; timestamp < 8s; timestamp += 20ms) {
+    BundleArrival arrival = make_arrival(Instant(get_arrival_time(timestamp)), timestamp, 20ms);
+    if (timestamp % 4s == 0s)
+      arrival.units.video = {Instant(get_arrival_time(timestamp + video_lag)), arrival.timestamp};
+    schedule.add_bundle(arrival, Instant(get_arrival_time(timestamp + video_lag)));
+  }
+  return schedule.get_release_time(4s / 20ms, 0).time_since_epoch() - playout_delay;
+}
+
+TEST(ReleaseSchedule, AudioShowsTheStallOfASlide) {
+  EXPECT_EQ(schedule_slide(0ms, delay_by_stall), 4s);
+  EXPECT_EQ(schedule_slide(300ms, delay_by_stall), 4300ms);
+}
+
+TEST(ReleaseSchedule, DelayCountsFromTheArrivalOfALaggingSource) {
+  EXPECT_EQ(schedule_slide(300ms, [](Duration timestamp) { return timestamp; }), 4300ms);
+  EXPECT_EQ(schedule_slide(300ms, [](Duration timestamp) { return timestamp + (timestamp < 2s ? 0s : 1s); }),
+            5300ms);
+}
+
 TEST(ReleaseSchedule, OutputDelayAddsToThePlayoutDelay) {
   ReleaseSchedule schedule(7, 2s, {0s, 5s});
-  schedule.add_bundle({.time = Instant(10s)}, Instant(10s));
+  schedule.add_bundle(make_arrival(Instant(10s), 0s, 20ms), Instant(10s));
   EXPECT_EQ(schedule.get_release_time(7, 0), Instant(12s));
   EXPECT_EQ(schedule.get_release_time(7, 1), Instant(17s));
 }

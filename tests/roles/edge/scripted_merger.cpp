@@ -127,10 +127,8 @@ bool ScriptedMerger::send_parts(Subscription& subscription) {
           ScriptedChannel::make_bundle(stream.channel, index - channel.repeated_count, output);
       if (index == subscription.next_video) {
         const ClockReading now{ClockId{to_integer(id_)}, runtime_.now().time_since_epoch()};
-        const BundleArrival arrival{
-            .send_time = now,
-            .unix_time = now.unix_time + channel.hold_time - subscription.playout_delay,
-            .is_delay_enforced = true};
+        SentArrival arrival{.send_time = now};
+        arrival.arrival.units.video = {now.unix_time + channel.hold_time - subscription.playout_delay};
         link->send(VideoPart{stream, subscription.next_video++, index % ScriptedChannel::join_interval == 0,
                              channel.is_private, arrival, bundle.video});
       }

@@ -61,7 +61,7 @@ std::vector<SpliceCase> list_cases() {
       {"AtAKeyframe", Precision::unit, "F120 A120", group, {"-", "-", "-", "-", "=!"}},
       {"WithoutOverlap", Precision::unit, "F-40 A-20", group, {"=!", "=!", "=!", "=!", "=!"}},
       {"WithoutTimestamps", Precision::unit, "", {"K0 A0"}, {"=!"}},
-      {"AudioAhead", Precision::unit, "F0 A100", group, {"-", "k0 F40", "F80", "A120!", "=!"}},
+      {"AudioAhead", Precision::unit, "F0 A100", group, {"-", "k0 F40", "F80", "F120 A120!", "=!"}},
       {"VideoAhead",
        Precision::unit,
        "F80 A20",

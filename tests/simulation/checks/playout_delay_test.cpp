@@ -155,9 +155,7 @@ TEST_P(PlayoutDelayTest, MergersThatHaveAllRestartedReleaseTheEndInTime) {
   for (SimulatedNode* merger : replicas) get_cluster().start_node(*merger);
   restart_edge();
   finish_run();
-  const Duration gap = get_live_viewer().longest_gap;
-  ASSERT_LT(gap / 1ms, 4000);
-  EXPECT_KNOWN_ISSUE(gap >= 2s) << "the viewer has gap_ms=" << gap / 1ms;
+  EXPECT_LT(get_live_viewer().longest_gap / 1ms, 2000);
 }
 
 TEST_P(PlayoutDelayTest, RestartedMergersLearnTheArrivalsFromASurvivor) {
@@ -408,13 +406,10 @@ TEST_P(PlayoutDelayTest, NewViewerStartsNearTheEndOfARestartedPredecessor) {
   const auto& viewer = get_workload().get_viewers().back();
   run_for(4s);
   const uint64_t bundle_count = viewer.bundle_count;
-  const size_t incarnation_count = viewer.end_bundles.size();
   finish_run();
   ASSERT_GT(bundle_count, 0);
   // 4 s at 30 frames a second, and 3 s back to a keyframe.
   constexpr uint64_t max_bundle_count = (4 + 3) * 30;
-  EXPECT_KNOWN_ISSUE(incarnation_count > 1 && bundle_count > max_bundle_count)
-      << "the viewer starts too far back: bundle_count=" << bundle_count;
   EXPECT_LE(bundle_count, max_bundle_count);
 }
 
