@@ -87,9 +87,14 @@ class InputPacingTest : public FakeClusterTest {
 TEST_F(InputPacingTest, WithoutCoordinatorLowestChannelsAreSuspendedAndTheOthersCatchUp) {
   state.is_coordinator_reachable = false;
   state.channels[ChannelId{channel_count}].priority = 1;
-  run_merger(300, 2500ms);
-  EXPECT_THAT(suspended_indexes, IsEmpty());
-  run_merger(300, 6500ms);
+  // The channels are served in batches, so the latest one is up to 100 ms later than their mean.
+  Duration tolerated_backlog{};
+  for (Duration time{}; time < 9s; time += 10ms) {
+    for (size_t id = 1; id <= channel_count && suspension_count == 0; ++id)
+      tolerated_backlog = std::max(tolerated_backlog, get_backlog(ChannelId{id}));
+    run_merger(300, 10ms);
+  }
+  EXPECT_GE(tolerated_backlog / 1ms, 1250);
   EXPECT_THAT(suspended_indexes, AllOf(IsSupersetOf({3, 4}), Not(Contains(0)), Not(Contains(5))));
   EXPECT_LT(max_backlog, max_output_delay);
   EXPECT_LT(get_backlog(ChannelId{1}), 400ms);
