@@ -25,6 +25,7 @@ has the later ones for free. The log thus keeps true arrival times, and a delay 
 ## What failed
 
 - **One arrival time per bundle.** It treated a source that always lags as stalled, whenever nearby bundles lacked that source. 7 of 360 seeds then had releases up to 344 ms early. Each source now keeps its own pace.
+- **A fixed allowance of 0.1% for drift.** The simulator's clocks differ by up to 10%, and 3 of 300 seeds released units early after a few seconds without a reading. Each clock's drift is now measured too.
 - **Recomputing the first cached bundle** reset it to its raw arrival after its predecessor had been evicted, which added 5 ms of jitter in the test of clock drift.
 
 ## Costs and limits

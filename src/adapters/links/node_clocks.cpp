@@ -5,17 +5,30 @@
 namespace tracksplit {
 namespace {
 
-/// Two monotonic clocks drift apart by at most one part in this many.
-constexpr int drift_divisor = 1000;
+constexpr double min_drift_rate = 0.001;
+/// A faster rise of an offset comes from a growing queue.
+constexpr double max_drift_rate = 0.125;
 
 }  // namespace
 
-Duration NodeClocks::Sample::compute_offset(Instant now) const {
-  return offset + std::chrono::abs(now - time) / drift_divisor;
+Duration NodeClocks::Clock::compute_offset(const Sample& sample, Instant now) const {
+  const double rate = std::clamp(drift_rate, min_drift_rate, max_drift_rate);
+  return sample.offset + std::chrono::round<Duration>(std::chrono::abs(now - sample.time) * rate);
 }
 
 Duration NodeClocks::Clock::compute_offset(Instant now) const {
-  return std::min(current.compute_offset(now), previous.compute_offset(now));
+  return std::min(compute_offset(current, now), compute_offset(previous, now));
+}
+
+void NodeClocks::Clock::start_window(const Sample& sample) {
+  if (!lowest || current.offset <= lowest->offset) {
+    lowest = current;
+    drift_rate = 0;
+  } else if (current.time > lowest->time) {
+    drift_rate = to_seconds(current.offset - lowest->offset) / to_seconds(current.time - lowest->time);
+  }
+  previous = std::exchange(current, sample);
+  window_start_time = sample.time;
 }
 
 ClockReading NodeClocks::read_own_clock() {
@@ -35,21 +48,22 @@ NodeClocks::Clock& NodeClocks::add_sample(const ClockReading& reading, Instant t
   }
   const Sample sample{time.time_since_epoch() - reading.unix_time, time};
   Clock& clock = clocks_.try_emplace(reading.clock, Clock{sample, sample, time}).first->second;
-  if (sample.offset < clock.current.compute_offset(time)) clock.current = sample;
+  if (sample.offset < clock.compute_offset(clock.current, time)) clock.current = sample;
   return clock;
 }
 
 void NodeClocks::add_measurement(const ClockReading& reading) {
   const Instant now = runtime_.read_clocks().monotonic_time;
   Clock& clock = add_sample(reading, now);
-  if (now - clock.window_start_time < measurement_window) return;
-  clock = {.current = {now.time_since_epoch() - reading.unix_time, now},
-           .previous = clock.current,
-           .window_start_time = now};
+  if (now - clock.window_start_time >= measurement_window)
+    clock.start_window({now.time_since_epoch() - reading.unix_time, now});
 }
 
 void NodeClocks::add_bound(const ClockReading& reading, Instant time) {
-  if (reading.clock != ClockId::none) add_sample(reading, time);
+  const auto known = clocks_.find(reading.clock);
+  const bool is_measured = known != clocks_.end() && known->second.lowest &&
+                           time - known->second.window_start_time < 2 * measurement_window;
+  if (reading.clock != ClockId::none && !is_measured) add_sample(reading, time);
 }
 
 Instant NodeClocks::convert_to_local_time(const ClockReading& reading, Instant receipt_time) {

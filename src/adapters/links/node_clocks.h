@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/core/arrival_stamp.h"
@@ -11,8 +12,9 @@ namespace tracksplit {
 /// This node's wall clock, and the measured offsets of other nodes' clocks.
 ///
 /// A reading that has arrived proves that its clock has reached it. So every offset errs only towards a later
-/// local time, however long the message took and however wrong either wall clock is. This assumes that the
-/// rates of two monotonic clocks differ by at most 0.1%, which NTP's slew limit ensures.
+/// local time, however long the message took and however wrong either wall clock is. Between readings, a
+/// clock is assumed to fall behind by the rate that it has shown, and at least by the 0.1% that NTP's slewing
+/// allows.
 class NodeClocks {
  public:
   /// Beyond it, the clock that was measured longest ago is forgotten.
@@ -31,7 +33,7 @@ class NodeClocks {
 
   /// `reading` was taken by the clock's own node, for a message that has just arrived.
   void add_measurement(const ClockReading& reading);
-  /// The clock had reached `reading` at `time`, or any time earlier.
+  /// The clock had reached `reading` at `time`, or any time earlier. A current measurement takes precedence.
   void add_bound(const ClockReading& reading, Instant time);
   /// Returns the latest local time at which the clock can have shown `reading`. The caller knows that it has
   /// by `receipt_time`, which is the result for an unmeasured clock.
@@ -44,9 +46,6 @@ class NodeClocks {
     /// Local time less the clock's time, at most.
     Duration offset{};
     Instant time;
-
-    /// Adds the drift since `time`.
-    Duration compute_offset(Instant now) const;
   };
   /// The best samples of two windows. Older ones expire only while measurements arrive, so the offset follows
   /// a faster drift, and outlasts both a stalled link and the clock's node.
@@ -54,8 +53,14 @@ class NodeClocks {
     Sample current;
     Sample previous;
     Instant window_start_time;
+    /// The lowest sample of any completed window, and how fast the offset has risen since.
+    std::optional<Sample> lowest;
+    double drift_rate = 0;
 
+    /// These add the drift since the sample.
+    Duration compute_offset(const Sample& sample, Instant now) const;
     Duration compute_offset(Instant now) const;
+    void start_window(const Sample& sample);
   };
 
   Clock& add_sample(const ClockReading& reading, Instant time);

@@ -92,6 +92,19 @@ TEST_F(NodeClocksTest, NoStampIsEarlyWhileASlowClockIsNotMeasured) {
   EXPECT_GE(merger.convert_to_local_time(stamp, merger_host.now()), stamp_time);
 }
 
+TEST_F(NodeClocksTest, OffsetFollowsAMeasuredDriftThroughAnOutage) {
+  NodeClocks slow(simulation.add_host("slow", {.clock_drift_ppm = -50'000}));
+  for (int count = 0; count < 10; ++count) {
+    merger.add_measurement(slow.read_own_clock());
+    simulation.run_for(500ms);
+  }
+  simulation.run_for(10s);
+  const ClockReading stamp = slow.read_own_clock();
+  const Instant stamp_time = merger_host.now();
+  simulation.run_for(100ms);
+  EXPECT_NEAR((merger.convert_to_local_time(stamp, merger_host.now()) - stamp_time) / 1ms, 5, 5);
+}
+
 TEST_F(NodeClocksTest, NumberOfClocksIsBounded) {
   for (uint64_t id = 1; id <= NodeClocks::max_clock_count + 10; ++id) merger.add_measurement({ClockId{id}});
   EXPECT_EQ(merger.list_readings(1s).size(), NodeClocks::max_clock_count);

@@ -90,8 +90,11 @@ TEST_F(InputPacingTest, WithoutCoordinatorLowestChannelsAreSuspendedAndTheOthers
   // The channels are served in batches, so the latest one is up to 100 ms later than their mean.
   Duration tolerated_backlog{};
   for (Duration time{}; time < 9s; time += 10ms) {
-    for (size_t id = 1; id <= channel_count && suspension_count == 0; ++id)
-      tolerated_backlog = std::max(tolerated_backlog, get_backlog(ChannelId{id}));
+    for (size_t index = 0; index < channel_count && suspension_count == 0 && !published.empty(); ++index) {
+      const size_t unacknowledged_count =
+          publishers[index].get_buffered_size() / published.front().payload.size();
+      tolerated_backlog = std::max<Duration>(tolerated_backlog, 10ms * unacknowledged_count);
+    }
     run_merger(300, 10ms);
   }
   EXPECT_GE(tolerated_backlog / 1ms, 1250);
