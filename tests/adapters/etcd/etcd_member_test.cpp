@@ -73,9 +73,9 @@ class EtcdMemberTest : public testing::Test {
     std::unique_ptr<LinkPool> links;
   };
 
-  void start_cluster(const std::optional<TlsFiles>& tls = std::nullopt) {
+  void start_cluster(const std::optional<Credentials>& credentials = std::nullopt) {
     loop_.emplace(
-        EventLoopOptions{.tls = tls ? std::make_shared<TlsContext>(TlsUsage::peer, *tls) : nullptr});
+        EventLoopOptions{.tls = credentials ? credentials->make_tls_context(TlsUsage::peer) : nullptr});
     std::vector<std::string> addresses;
     for (int index = 0; index < member_count; ++index) {
       const std::string name = "member-" + std::to_string(index);
@@ -88,8 +88,8 @@ class EtcdMemberTest : public testing::Test {
           .client_listen_address = allocate("client"),
           .peer_listen_address = allocate("peer"),
           .directory = directory_.get_path() / name,
-          .tls = tls,
-          .node_tls = tls};
+          .tls = credentials ? std::optional(credentials->get_etcd_tls_files()) : std::nullopt,
+          .node_tls = credentials ? std::optional(credentials->get_tls_files()) : std::nullopt};
     }
     for (int index = 0; index < member_count; ++index) {
       nodes_[index].options.coordinator_addresses = addresses;
@@ -416,7 +416,7 @@ TEST_F(EtcdMemberTest, CredentialsAreRequiredWithTls) {
     return Credentials(directory_.get_path() / name / "coordinator").get_etcd_tls_files();
   };
   const TlsFiles files = create_files("cluster");
-  start_cluster(files);
+  start_cluster(Credentials(directory_.get_path() / "cluster" / "coordinator"));
   write_value(1, "secured");
 
   TlsFiles foreign_files = create_files("foreign");
@@ -429,7 +429,7 @@ TEST_F(EtcdMemberTest, CredentialsAreRequiredWithTls) {
 
 TEST_F(EtcdMemberTest, ConnectionsWithoutAHandshakeAreClosed) {
   create_credentials({directory_.get_path() / "authority", directory_.get_path() / "cluster"});
-  start_cluster(Credentials(directory_.get_path() / "cluster" / "coordinator").get_etcd_tls_files());
+  start_cluster(Credentials(directory_.get_path() / "cluster" / "coordinator"));
   const UniqueDescriptor client_socket = connect_silently(nodes_[0].options.client_listen_address);
   const UniqueDescriptor peer_socket = connect_silently(nodes_[0].options.peer_listen_address);
   ASSERT_TRUE(run_until([&] { return is_closed(peer_socket); }, timeout));
