@@ -81,6 +81,25 @@ Chromium's own HLS player stretches pictures to the aspect ratio of the segment'
 | A header without a size, or a second header inside the segment | Not built: neither is valid CMAF, and Apple's players cannot be tested here |
 | Start the next segment at that keyframe, ahead of its window | Chosen. A segment's start now depends on two earlier windows, so an edge discards 4.5 to 6.75 s at its start instead of 4 s |
 
+## video.js
+
+With its defaults, video.js 8.24 showed 0 to 58 frames in its first 7 s. The first guess, that it starts at a part without a keyframe, was wrong. There were two causes.
+
+1. After a playlist that ends with a complete segment, it requests a position in that segment. The browser had that response cached for 10 s, and it leads to the same request.
+   A segment is now listed together with the first part of the next.
+2. It counts the open segment as a whole target duration, and so starts 3 s after that segment's start, which does not exist yet.
+
+| Option for the second | Frames in 7 s | Verdict |
+| --- | --- | --- |
+| None | 6 to 182 in 8 runs | |
+| `PART-HOLD-BACK=1.5`, which makes it start at the next keyframe | 17 to 178 in 12 | |
+| `PART-HOLD-BACK=3.5` | 133 to 212 in 4 | Every low-latency player would be 2.5 s later |
+| `EXT-X-START:TIME-OFFSET=-4` | 158 to 208 in 4 | The same, and players without parts would start too close to the end |
+| A hint at the header in the first playlist, for which it ignores the open segment | 117 to 208 in 16 | Chosen: it changes nothing for others |
+| That, and no parts of complete segments in the first playlist | 208 to 212 in 8 | It starts 12 s behind, and parts would appear in the middle of later playlists |
+
+Four players ran at once on a busy machine, with the playlists rewritten in the page.
+
 ## Each check can fail
 
 | Planted fault | Result |

@@ -89,10 +89,13 @@ std::optional<HttpResponse> get_media_playlist(const HlsStream& stream, const Na
       return make_text_response(
           400, "_HLS_part is too far ahead of part " + std::to_string(last.parts.size() - 1));
     }
-    const bool is_listed = resource.part_index ? *resource.part_index < last.parts.size() : last.is_complete;
+    const bool is_listed = resource.part_index && *resource.part_index < last.parts.size();
     if (*resource.number > last.number || !is_listed) return std::nullopt;
   }
-  return make_playlist_response(stream.get_media_playlist(named), resource);
+  Bytes playlist = stream.get_media_playlist(named);
+  if (!resource.number && named.kind != NamedRendition::Kind::captions)
+    playlist = Bytes::copy_from(add_header_hint(playlist.as_text(), last.header_id));
+  return make_playlist_response(std::move(playlist), resource);
 }
 
 /// For a file that `rendition` lacks.

@@ -11,13 +11,19 @@ namespace {
 
 constexpr Duration retention_check_interval = 1s;
 
+/// A page can then read the status of a request that never reaches a worker, such as 431 for its cookies.
+HlsOptions add_error_headers(HlsOptions options) {
+  options.http.error_headers = make_text_response(400, "").headers;
+  return options;
+}
+
 }  // namespace
 
 struct HlsServer::Impl {
   Impl(EventLoop& loop, ViewerHandlers viewer_handlers, HlsOptions server_options)
       : edge_loop(loop),
         handlers(std::move(viewer_handlers)),
-        options(std::move(server_options)),
+        options(add_error_headers(std::move(server_options))),
         catalog(
             packaging_loop, [this] { return connect_to_edge(); }, options.max_stream_count,
             std::bind_front(&Impl::notify_workers, this)),

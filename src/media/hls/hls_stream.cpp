@@ -68,7 +68,7 @@ bool HlsStream::is_ready(const NamedRendition& named) const {
   const Rendition& rendition = named.rendition;
   if (rendition.is_finished()) return true;
   return rendition.get_next_index() > live_index_ && !rendition.get_segments().empty() &&
-         rendition.get_segments().front().is_complete;
+         rendition.is_listed(rendition.get_segments().front());
 }
 
 Bytes HlsStream::get_media_playlist(const NamedRendition& named) const {

@@ -97,7 +97,8 @@ size_t get_first_listed_index(const Rendition& rendition) {
   return count - std::min(count, Rendition::listed_segment_count + 1);
 }
 
-void write_segment(std::string& text, const Segment& segment, std::string_view suffix, bool lists_parts) {
+void write_segment(std::string& text, const Segment& segment, std::string_view suffix, bool lists_parts,
+                   bool is_listed) {
   const auto output = std::back_inserter(text);
   fmt::format_to(output, "#EXT-X-PROGRAM-DATE-TIME:{}\n", format_date(segment.parts.front().span.start));
   if (lists_parts) {
@@ -107,7 +108,7 @@ void write_segment(std::string& text, const Segment& segment, std::string_view s
                      part.content.is_independent ? ",INDEPENDENT=YES" : "");
     }
   }
-  if (!segment.is_complete) return;
+  if (!is_listed) return;
   fmt::format_to(output, "#EXTINF:{:.5f},\nsegment-{}.{}\n", to_seconds(segment.get_duration()), segment.id,
                  suffix);
 }
@@ -211,7 +212,8 @@ std::string write_media_playlist(const NamedRendition& named, const std::vector<
         (index == first_index || segment.header_id != segments[index - 1].header_id)) {
       fmt::format_to(output, "#EXT-X-MAP:URI=\"init-{}.mp4\"\n", segment.header_id);
     }
-    write_segment(text, segment, suffix, index + detailed_segment_count >= segments.size());
+    write_segment(text, segment, suffix, index + detailed_segment_count >= segments.size(),
+                  rendition.is_listed(segment));
   }
   // RFC 8216bis, section 6.2.4: all playlists with date ranges have the same ones.
   text += write_date_ranges(renditions);
@@ -228,6 +230,11 @@ std::string write_media_playlist(const NamedRendition& named, const std::vector<
                    encode_url_component(other.name), last.number, last.parts.size() - 1);
   }
   return text;
+}
+
+std::string add_header_hint(std::string_view playlist, uint32_t header_id) {
+  if (playlist.rfind("#EXT-X-PRELOAD-HINT") == std::string_view::npos) return std::string(playlist);
+  return fmt::format("{}#EXT-X-PRELOAD-HINT:TYPE=MAP,URI=\"init-{}.mp4\"\n", playlist, header_id);
 }
 
 std::string add_parameter_to_uris(std::string_view playlist, std::string_view parameter) {

@@ -30,5 +30,8 @@ std::string write_media_playlist(const NamedRendition& named, const std::vector<
                                  std::string_view media_query = "");
 /// `playlist` is a result of the functions above, and `parameter` is "key=value".
 std::string add_parameter_to_uris(std::string_view playlist, std::string_view parameter);
+/// For a player's first media playlist. video.js counts the open segment as a whole target duration, and so
+/// starts up to 3 s in the future, unless the playlist hints at a header. Other players just prefetch that.
+std::string add_header_hint(std::string_view playlist, uint32_t header_id);
 
 }  // namespace tracksplit

@@ -65,6 +65,11 @@ class Rendition {
   void extend_gap_budget(Duration duration);
 
   const std::deque<Segment>& get_segments() const { return segments_; }
+  /// A live playlist lists a complete segment only together with the first part of the next. After a playlist
+  /// that ends without a part, video.js requests an old position, and loops on the cached responses.
+  bool is_listed(const Segment& segment) const {
+    return segment.is_complete && (is_finished_ || &segment != &segments_.back());
+  }
   BundleIndex get_next_index() const { return next_index_; }
   uint64_t get_next_part_id() const { return pending_part_.span.start.count(); }
   bool is_finished() const { return is_finished_; }

@@ -291,6 +291,14 @@ TEST_F(HlsServerTest, BadRequestsAreRefusedAndNotCached) {
   }
 }
 
+TEST_F(HlsServerTest, LargeCookiesAreAcceptedOrRefusedWithCorsHeaders) {
+  for (const auto& [size, status] : {std::pair(20'000, "HTTP/1.1 200"), {40'000, "HTTP/1.1 431"}}) {
+    const std::string headers = "Connection: close\r\nCookie: name=" + std::string(size, 'x') + "\r\n";
+    EXPECT_THAT(receive_response(send_request("/live/news/access", headers)),
+                testing::AllOf(StartsWith(status), HasSubstr("Access-Control-Allow-Origin: *")));
+  }
+}
+
 TEST_F(HlsServerTest, WebSocketIsHandedToTheEdgeWithItsRequest) {
   // The key and its answer are the example of RFC 6455.
   const std::string upgrade =

@@ -304,6 +304,21 @@ TEST_P(DelayedOutputTest, PlaylistsContinueAfterTheEndOfTheEarlyOutput) {
 
 INSTANTIATE_TEST_SUITE_P(HasSuccessor, DelayedOutputTest, testing::Bool());
 
+// video.js depends on both.
+TEST_F(HlsStreamTest, LivePlaylistEndsWithAPartAndTheFirstOneHintsAtItsHeader) {
+  const HlsStream& stream = start_warm_edge(1);
+  for (int index = 0; index < 150; ++index) {
+    append_bundles(33ms, 1);
+    simulation.run_for(10ms);
+    const std::string first = read_file(stream, "video/playlist.m3u8").second;
+    ASSERT_GT(first.rfind("#EXT-X-PART:"), first.rfind("#EXTINF")) << first;
+    ASSERT_THAT(first, HasSubstr("TYPE=MAP,URI=\"" + list_files(stream, "video").front().substr(6)));
+    const auto [status, later] = read_file(stream, "video/playlist.m3u8?_HLS_msn=4");
+    ASSERT_EQ(status, 200);
+    ASSERT_THAT(later, testing::Not(HasSubstr("TYPE=MAP")));
+  }
+}
+
 TEST_F(HlsStreamTest, LongerBackfillStopsAtTheRetention) {
   append_bundles(40s, 1, 8ms);
   append_bundles(3s, 1);
