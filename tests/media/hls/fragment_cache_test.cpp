@@ -55,7 +55,7 @@ class FragmentCacheTest : public testing::Test {
   Tracks read_edge(BundleIndex first_index = 0, BundleIndex cursor = 0) const {
     BundleCache cache(first_index, 1, MediaFormat::h264_aac);
     for (BundleIndex index = first_index; index < bundles.size(); ++index) {
-      cache.add_video({.index = index, .body = {encode_to_bytes(bundles[index].video)}}, {});
+      cache.add_video({.index = index, .body = {encode_to_bytes(bundles[index].video)}}, {}, {});
       cache.add_audio({.index = index, .body = {encode_to_bytes(bundles[index].audio)}});
     }
     AnnouncedFormat format;
