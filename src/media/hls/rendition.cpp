@@ -108,7 +108,9 @@ void Rendition::truncate() {
 }
 
 void Rendition::abort() {
-  if (!is_finished_) start_divergence();
+  if (is_finished_) return;
+  start_divergence();
+  if (!segments_.empty()) segments_.back().is_complete = false;
   is_finished_ = true;
 }
 

@@ -354,7 +354,7 @@ TEST_F(HlsServerTest, SalvagePublishesNoShorterVersionOfAFile) {
     const std::string last_name = get_part_name(fetch_url(directory + "playlist.m3u8"), "#EXT-X-PART:");
     EXPECT_NE(last_name, get_part_name(playlist, "#EXT-X-PART:"));
     EXPECT_THAT(fetch_url(directory + last_name), StartsWith("HTTP/1.1 200 "));
-    EXPECT_THAT(fetch_url(directory + get_part_name(playlist, "#EXT-X-PRELOAD-HINT")),
+    EXPECT_THAT(fetch_url(directory + get_part_name(playlist, "#EXT-X-PRELOAD-HINT:TYPE=PART")),
                 StartsWith("HTTP/1.1 503 "));
   }
   EXPECT_THAT(fetch_url("/live/news/7/video/segment-11.m4s"), StartsWith("HTTP/1.1 503 "));

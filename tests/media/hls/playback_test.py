@@ -245,7 +245,9 @@ class PlaybackTest(unittest.TestCase):
         with urllib.request.urlopen(segment_url) as response:
             self.assertEqual(response.headers["X-Cache"], "HIT")
             self.assertEqual(response.headers.get_all("Access-Control-Allow-Origin"), ["*"])
-        wait_until(lambda: int(fetch_response(segment_url).headers["Age"]) in range(2, 30), "the header Age")
+        # With the cluster's tag, a segment stays in the cache for a minute.
+        segment_url += re.findall(r"\?cluster=\d+", fetch_response(playlist_url).body.decode())[0]
+        wait_until(lambda: int(fetch_response(segment_url).headers["Age"] or 0) in range(2, 30), "its Age")
         headers = {"Accept-Encoding": "gzip", "Cookie": "name=" + 20_000 * "x"}
         with urllib.request.urlopen(urllib.request.Request(playlist_url, headers=headers)) as response:
             self.assertTrue(gzip.decompress(response.read()).startswith(b"#EXTM3U"))
