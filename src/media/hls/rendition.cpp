@@ -109,7 +109,7 @@ void Rendition::truncate() {
 
 void Rendition::abort() {
   if (is_finished_) return;
-  start_divergence();
+  has_diverged_ = true;
   if (!segments_.empty()) segments_.back().is_complete = false;
   is_finished_ = true;
 }
