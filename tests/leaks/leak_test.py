@@ -220,7 +220,7 @@ class AccessTest(LeakFixture):
                            config=READER_PIPELINE)
 
         def read_report() -> bytes:
-            self.run_operator_command("channel", "create", "news")
+            self.run_operator_command("channel", "create", "news", "--pipeline=reader")
             return b"".join(read_files(self.data_directory, "video-*.log")).partition(b"readable=[")[2]
 
         self.assertEqual(wait_until(read_report, "the report").partition(b"]")[0], b"authority/ca.crt")
