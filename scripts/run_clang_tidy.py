@@ -12,12 +12,15 @@ import os
 import shutil
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 CLANG_TIDY = "clang-tidy-16"
+# A file that changes later may differ from its hash when clang-tidy reads it.
+START_TIME = time.time()
 
 
 @cache
@@ -51,12 +54,12 @@ def list_configurations(directory: Path, root: Path) -> list[Path]:
     return [path for each in directories if (path := each / ".clang-tidy").exists()]
 
 
-def check_file(build_directory: Path, source: str, pass_marker: Path | None) -> bool:
+def check_file(build_directory: Path, source: str, dependencies: set[str], pass_marker: Path | None) -> bool:
     result = subprocess.run([CLANG_TIDY, "-p", build_directory, "--quiet", source], capture_output=True,
                             text=True)
     if result.returncode != 0:
         print(f"{source}:\n{result.stdout or result.stderr}", flush=True)
-    elif pass_marker:
+    elif pass_marker and all(os.stat(path).st_ctime < START_TIME for path in dependencies):
         pass_marker.touch()
     return result.returncode == 0
 
@@ -83,7 +86,8 @@ def main() -> int:
     sources.sort(key=lambda source: -len(dependencies.get(source, ())))
     with ThreadPoolExecutor(arguments.jobs) as executor:
         results = list(executor.map(
-            lambda source: check_file(arguments.build_directory, source, markers.get(source)), sources))
+            lambda source: check_file(arguments.build_directory, source, dependencies.get(source, set()),
+                                      markers.get(source)), sources))
     print(f"clang-tidy: file_count={len(commands)} checked_count={len(sources)} "
           f"failed_count={results.count(False)}")
     return 0 if all(results) else 1
