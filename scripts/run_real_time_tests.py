@@ -6,6 +6,7 @@ CTest can pin a test, but cannot wrap it in a launcher, or tell how much of its 
 
 import argparse
 import json
+import math
 import os
 import re
 import subprocess
@@ -16,8 +17,8 @@ from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import NamedTuple
 
-# A test gets this many times the cores that it declares. See journal/contention.md.
-CORE_MARGIN = 2
+# A test gets this many times the cores that it declares. See journal/ci.md.
+CORE_MARGIN = 1.5
 ISOLATE = Path(__file__).with_name("isolate.sh")
 
 
@@ -32,7 +33,7 @@ def list_tests(ctest: list[str], filters: list[str], machine_core_count: int) ->
     tests = []
     for test in json.loads(subprocess.check_output([*ctest, *filters, "--show-only=json-v1"]))["tests"]:
         properties = {each["name"]: each["value"] for each in test["properties"]}
-        core_count = CORE_MARGIN * properties.get("PROCESSORS", 1)
+        core_count = math.ceil(CORE_MARGIN * properties.get("PROCESSORS", 1))
         if properties.get("RUN_SERIAL") or core_count > machine_core_count:
             core_count = machine_core_count
         tests.append(Test(test["name"], core_count, properties.get("TIMEOUT", 0),

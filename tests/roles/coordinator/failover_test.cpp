@@ -155,6 +155,7 @@ TEST_F(FailoverTest, NodeThatListsOnlyAStandbyFindsTheLeader) {
 
 TEST_F(FailoverTest, NewLeaderDeclaresNoNodeDownWhileNodesKeepArriving) {
   std::vector<TestNode*> edges;
+  edges.reserve(12);
   for (int index = 0; index < 12; ++index) edges.push_back(&add_node({.role = Role::edge}));
   wait_for_nodes();
   get_leader().host.pause();

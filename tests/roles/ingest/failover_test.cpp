@@ -98,13 +98,13 @@ TEST_F(IngestFailoverTest, IngestAndPublisherKeepTheLastFiveSeconds) {
   };
   // Only the first frame is a keyframe, so every frame is a reference.
   const size_t expected_size = (published.size() / 2 + 5s / 20ms) * published.front().payload.size();
-  EXPECT_NEAR(publisher->get_retained_size(), expected_size, expected_size / 50);
-  EXPECT_NEAR(get_retained_size(), expected_size, expected_size / 50);
+  EXPECT_NEAR(publisher->get_retained_size(), expected_size, expected_size * 0.02);
+  EXPECT_NEAR(get_retained_size(), expected_size, expected_size * 0.02);
 
   source_timer.reset();
   publisher.reset();
   simulation.run_for(4900ms);
-  EXPECT_NEAR(get_retained_size(), expected_size, expected_size / 50);
+  EXPECT_NEAR(get_retained_size(), expected_size, expected_size * 0.02);
   simulation.run_for(200ms);
   EXPECT_EQ(get_retained_size(), 0);
 }

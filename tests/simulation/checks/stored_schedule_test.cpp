@@ -30,7 +30,8 @@ class StoredScheduleTest : public UnitLossTest {
 };
 
 TEST_F(StoredScheduleTest, LiveViewerGetsTheUnitsOfAHolderThatReturnsAsTheViewerLeavesItsLog) {
-  const auto violation = find_violation("skipped_unit", 50, [&](int run_index) {
+  const auto violation = find_violation("skipped_unit", 60, [&](int run_index) {
+    plan.seed = run_index;
     ASSERT_NO_FATAL_FAILURE(start_channel());
     for (SimulatedNode& node : get_cluster().get_nodes()) {
       if (&node != replicas[2]) get_network().partition(node.host, replicas[2]->host);
@@ -46,7 +47,8 @@ TEST_F(StoredScheduleTest, LiveViewerGetsTheUnitsOfAHolderThatReturnsAsTheViewer
     get_cluster().start_node(*replicas[0]);
     ASSERT_TRUE(
         run->get_simulation().run_until([&] { return get_workload().get_incarnation_count() == 2; }, 10s));
-    run_for(20ms * run_index);
+    // A quarter of these runs show the bug, most of them with a delay of 100 to 220 ms.
+    run_for(20ms * (run_index % 20));
     get_cluster().start_node(*replicas[1]);
     run_for(350ms);
     get_network().heal_partitions();
