@@ -11,6 +11,8 @@ namespace {
 /// For this long after a viewer attaches to a feed, the eviction of its next bundle moves it to a replay feed
 /// instead of closing it with `too_slow`.
 constexpr Duration catch_up_timeout = default_timing.get_stall_timeout();
+/// How long WatchAccepted waits for the first bundle of a replay feed. A new leader may have to fetch it.
+constexpr Duration replay_start_timeout = default_timing.close_timeout;
 
 }  // namespace
 
@@ -67,6 +69,9 @@ std::optional<Error> ViewerPosition::try_accept(ChannelId incarnation, bool is_h
   // A viewer that hedges keeps its previous edge until this one has caught up.
   if (is_hedging && next_bundle_ > cache.get_video_end() && feed_->is_incomplete() &&
       get_feed_age() < context_.options.links.silence_timeout)
+    return std::nullopt;
+  if (is_hedging && feed_->get_range() && next_bundle_ >= cache.get_video_end() && !feed_->is_ended() &&
+      get_feed_age() < replay_start_timeout)
     return std::nullopt;
   if (!next_bundle_) next_bundle_ = writer_.choose_first_bundle(cache, output_index_);
   // Without a join point, the viewer waits for the next one, unless the stream has ended.

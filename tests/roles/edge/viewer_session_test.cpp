@@ -89,6 +89,19 @@ TEST_P(ViewerSessionTest, OldCursorIsReplayedAndThenJoinsTheLiveFeed) {
   EXPECT_EQ(edge.get_metric("/gauges/replay_feed_count"), 0);
 }
 
+TEST_P(ViewerSessionTest, ViewerThatMayBeHedgingIsAcceptedOnceTheReplayHasItsBundle) {
+  simulation.run_for(20s);
+  channel.disk_read_time = 2s;
+  const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 7}});
+  simulation.run_for(1500ms);
+  EXPECT_THAT(recording.accepted_cursors, IsEmpty());
+  channel.disk_read_time = 0s;
+  simulation.run_for(4s);
+  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 7}));
+  EXPECT_THAT(recording.interruptions, IsEmpty());
+  expect_live(recording);
+}
+
 TEST_P(ViewerSessionTest, ReplayIsPacedByTheViewer) {
   simulation.run_for(60s);
   Recording& recording = add_viewer({.cursor = Cursor{first_channel, 0}});
