@@ -15,7 +15,7 @@ import { getTokenProblem, RETRY_DELAY_MS } from './source.js';
 /**
  * @import { Bundle, Cursor, EdgeEvent } from './edge_connection.js'
  * @import { EdgeList } from './edge_list.js'
- * @import { convertToTimestampUs, ChannelDescription, Refusal } from './messages.js'
+ * @import { ChannelDescription, Refusal } from './messages.js'
  * @import { Problem } from './source.js'
  *
  * @typedef {object} StreamListener
