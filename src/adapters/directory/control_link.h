@@ -1,6 +1,7 @@
 #pragma once
 
 #include "adapters/links/link_pool.h"
+#include "protocol/peer/control_messages.h"
 
 namespace tracksplit {
 
@@ -9,6 +10,10 @@ inline constexpr Duration coordinator_takeover_timeout = 4 * control_timing.hear
 
 /// A node that has begun to send its view to a coordinator gets this long to complete it.
 inline constexpr Duration view_transfer_timeout = 10s;
+
+inline bool is_new_broadcast(const OpenChannel& message) {
+  return message.lost_incarnation.id == ChannelId::none && message.raised_incarnation == ChannelId::none;
+}
 
 inline bool is_processor(Role role) { return role == Role::video_processor || role == Role::audio_processor; }
 

@@ -15,7 +15,11 @@ namespace tracksplit {
 namespace {
 
 constexpr Duration retry_delay = control_timing.heartbeat_interval;
+/// A new publisher is told to retry within 2 s. Its start keeps its position in the coordinator's queue.
+constexpr Duration start_timeout = 1800ms;
+/// For a broadcast that is under way.
 constexpr Duration open_timeout = control_timing.close_timeout;
+constexpr Duration timeline_end_retention = 2 * control_timing.close_timeout;
 /// How often a node that has no coordinator asks a merger for a view: without one, and with one.
 constexpr Duration first_fetch_interval = retry_delay;
 constexpr Duration refresh_interval = 10 * first_fetch_interval;
@@ -93,10 +97,11 @@ class DirectoryClient::Impl {
 
   void open_channel(OpenChannel message, OpenHandler on_open) {
     message.serial = ++last_open_serial_;
-    const PendingOpen& open =
-        opens_[last_open_serial_] = {std::move(message), runtime_.now() + open_timeout, std::move(on_open)};
+    const Duration timeout = is_new_broadcast(message) ? start_timeout : open_timeout;
+    const PendingOpen& open = opens_[last_open_serial_] = {std::move(message), timeout, std::move(on_open)};
     if (is_registered_) send(open.message);
-    if (!open_timer_->is_running()) open_timer_->start_at(open.deadline);
+    open_deadlines_.emplace(runtime_.now() + timeout, last_open_serial_);
+    open_timer_->start_at(open_deadlines_.begin()->first);
   }
 
   void report_channel(const ChannelReport& report) {
@@ -110,6 +115,10 @@ class DirectoryClient::Impl {
 
   void report_timeline_end(ChannelId channel, const TimelineEnd& end) {
     if (is_registered_) send(ReportTimelineEnd{channel, end});
+    if (self_.role != Role::ingest) return;
+    while (!timeline_ends_.empty() && runtime_.now() - timeline_ends_.front().first > timeline_end_retention)
+      timeline_ends_.pop_front();
+    timeline_ends_.emplace_back(runtime_.now(), ReportTimelineEnd{channel, end});
   }
 
   void announce_drain() {
@@ -134,7 +143,7 @@ class DirectoryClient::Impl {
  private:
   struct PendingOpen {
     OpenChannel message;
-    Instant deadline;
+    Duration timeout{};
     OpenHandler on_open;
   };
 
@@ -351,6 +360,7 @@ class DirectoryClient::Impl {
     config_sources_ = {};
     cache_.discard_loaded_view();
     for (const auto& [channel, report] : reports_) send(ReportChannel{report});
+    for (const auto& [time, message] : timeline_ends_) send(message);
     for (const auto& [serial, open] : opens_) send(open.message);
     for (const RepeatActivity& message : recent_activity_.repeat_reports(runtime_.now())) send(message);
   }
@@ -385,15 +395,16 @@ class DirectoryClient::Impl {
   }
 
   void expire_opens() {
-    while (!opens_.empty() && opens_.begin()->second.deadline <= runtime_.now()) {
-      const auto open = opens_.extract(opens_.begin());
-      open.mapped().on_open(Error{
-          .code = ErrorCode::unavailable,
-          .message =
-              fmt::format("no coordinator admitted the channel within timeout_ms={}", open_timeout / 1ms),
-          .retry_after = retry_delay});
+    while (!open_deadlines_.empty() && open_deadlines_.begin()->first <= runtime_.now()) {
+      const auto open = opens_.extract(open_deadlines_.extract(open_deadlines_.begin()).mapped());
+      if (open.empty()) continue;
+      open.mapped().on_open(
+          Error{.code = ErrorCode::unavailable,
+                .message = fmt::format("no coordinator admitted the channel within timeout_ms={}",
+                                       open.mapped().timeout / 1ms),
+                .retry_after = retry_delay});
     }
-    if (!opens_.empty()) open_timer_->start_at(opens_.begin()->second.deadline);
+    if (!open_deadlines_.empty()) open_timer_->start_at(open_deadlines_.begin()->first);
   }
 
   Runtime& runtime_;
@@ -420,8 +431,12 @@ class DirectoryClient::Impl {
   std::map<ChannelId, ChannelConfig> pending_configs_;
   std::map<ChannelId, ChannelReport> reports_;
   RecentActivity recent_activity_;
-  /// By serial, which is also the order of their deadlines.
+  /// An ingest reports each end once, possibly in a session that the coordinator has already ended.
+  std::deque<std::pair<Instant, ReportTimelineEnd>> timeline_ends_;
+  /// By serial.
   std::map<uint64_t, PendingOpen> opens_;
+  /// Also holds the serials of those that have been answered.
+  std::multimap<Instant, uint64_t> open_deadlines_;
   uint64_t last_open_serial_ = 0;
 
   std::unique_ptr<Timer> fetch_timer_;

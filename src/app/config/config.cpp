@@ -90,11 +90,11 @@ void read_security(const ConfigTable& table, SecurityConfig& security) {
 
 void read_publish_policy(const ConfigTable& table, const std::vector<PipelineConfig>& pipelines,
                          PublishPolicy& policy) {
-  std::string name;
+  std::string name = make_media_pipeline().name;
   const bool has_name = table.read("publish_pipeline", name);
   const auto pipeline = std::ranges::find_if(pipelines, [&](const PipelineConfig& candidate) {
-    return candidate.format == MediaFormat::h264_aac &&
-           (has_name ? candidate.name == name : blurs_faces(candidate));
+    return candidate.format == MediaFormat::h264_aac && candidate.name == name &&
+           (has_name || blurs_faces(candidate));
   });
   if (pipeline != pipelines.end()) {
     policy.settings = {pipeline->name, pipeline->languages};

@@ -311,6 +311,8 @@ struct NodeLoad {
   std::vector<NodeId> unreachable_mergers;
   /// Mergers only: it lacks links to most of its ingests, its edges or a pool of processors.
   bool is_cut_off = false;
+  /// LinkPool::get_network_delay().
+  Duration network_delay{};
 };
 
 }  // namespace tracksplit

@@ -610,11 +610,13 @@ void ActiveCoordinator::advance_time() {
   update_suspicions();
   registry_.check_timeouts();
   if (is_store_verified()) record_verification();
-  update_avoided_nodes(state_);
+  // During an outage, the delays that a node measures say little about the node.
+  if (MoveBudget& budget = mover_.get_budget(); !budget.is_in_outage())
+    update_avoided_nodes(state_, [&] { return budget.take_avoidance_token(); });
   monitor_.check_cluster();
   lifecycle_->check_timeouts(!registry_.is_in_grace_period());
   parameter_changes_.check_timeouts();
-  mover_.plan_moves(!registry_.is_in_grace_period());
+  mover_.plan_moves(monitor_.get_channels().compute_late_share(), !registry_.is_in_grace_period());
   free_disk_space();
 }
 

@@ -13,8 +13,11 @@
 namespace tracksplit {
 namespace {
 
-/// Per loop iteration. One of these can cost milliseconds, and heartbeats and commits run between iterations.
-constexpr size_t max_registration_count = 8;
+/// Per loop iteration. A registration or a start can cost milliseconds, and heartbeats, commits and failovers
+/// run between iterations.
+constexpr size_t max_request_count = 8;
+/// Further starts go straight to admission, which refuses what it cannot queue.
+constexpr size_t max_queued_start_count = 20'000;
 
 }  // namespace
 
@@ -37,7 +40,7 @@ class Coordinator::Impl {
              .on_committed = [this] { handle_commit(); },
              .on_leadership_lost = [this] { deactivate_coordinator(); },
              .on_observed = [this] { record_leader_address(); }}),
-        registration_timer_(runtime.create_timer([this] { answer_registrations(); })) {
+        request_timer_(runtime.create_timer([this] { answer_requests(); })) {
     for (const PipelineConfig& pipeline : options_.policy.pipelines) validate_pipeline(pipeline);
   }
 
@@ -96,6 +99,7 @@ class Coordinator::Impl {
   void deactivate_coordinator() {
     active_.reset();
     registrations_.clear();
+    starts_.clear();
     announce_leader(0, "");
   }
 
@@ -120,7 +124,7 @@ class Coordinator::Impl {
 
   void handle_commit() {
     active_->handle_commit();
-    schedule_registrations({});
+    schedule_requests({});
     commit_changes();
   }
 
@@ -145,11 +149,15 @@ class Coordinator::Impl {
         active_->handle_registration(link, registration);
       } else {
         registrations_[link.get_id()] = std::move(registration);
-        schedule_registrations({});
+        schedule_requests({});
       }
     } else if (frame.type == AdminRequest::type && !link.get_permissions().allows_operator_commands()) {
       link.send(AdminReply{AdminOutcome::invalid_request,
                            "this command needs the operator's credentials, not a node's"});
+    } else if (active_ && frame.type == OpenChannel::type && starts_.size() < max_queued_start_count &&
+               is_new_broadcast(decode<OpenChannel>(frame.body))) {
+      starts_.emplace_back(link.get_id(), frame);
+      schedule_requests({});
     } else if (active_) {
       active_->handle_frame(link, frame);
     } else if (frame.type == AdminRequest::type || frame.type == EventQuery::type) {
@@ -171,25 +179,30 @@ class Coordinator::Impl {
 
   void forget_session(LinkId link, LinkLoss loss) {
     registrations_.erase(link);
+    std::erase_if(starts_, [link](const auto& start) { return start.first == link; });
     if (active_) active_->end_session(link, loss);
   }
 
-  void schedule_registrations(Duration delay) {
-    if (!registrations_.empty() && !registration_timer_->is_running())
-      registration_timer_->start_at(runtime_.now() + delay);
+  /// Requests wait until the directory that this coordinator will serve is committed.
+  void schedule_requests(Duration delay) {
+    if (is_leader() && !(registrations_.empty() && starts_.empty()) && !request_timer_->is_running())
+      request_timer_->start_at(runtime_.now() + delay);
   }
 
-  /// Registrations wait until the directory that this coordinator will serve is committed.
-  void answer_registrations() {
-    for (size_t count = 0; is_leader() && !registrations_.empty(); ++count) {
-      if (count == max_registration_count) {
-        schedule_registrations(1us);
-        break;
+  void answer_requests() {
+    for (size_t count = 0; count < max_request_count && is_leader(); ++count) {
+      if (!registrations_.empty()) {
+        const auto registration = registrations_.extract(registrations_.begin());
+        if (Link* link = links_.find(registration.key()))
+          active_->handle_registration(*link, registration.mapped());
+      } else if (!starts_.empty()) {
+        const auto [link_id, frame] = std::move(starts_.front());
+        starts_.pop_front();
+        if (Link* link = links_.find(link_id)) active_->handle_frame(*link, frame);
       }
-      const auto registration = registrations_.extract(registrations_.begin());
-      if (Link* link = links_.find(registration.key()))
-        active_->handle_registration(*link, registration.mapped());
     }
+    // A timer that is due now would run in this iteration.
+    schedule_requests(1us);
     commit_changes();
   }
 
@@ -205,7 +218,8 @@ class Coordinator::Impl {
   int64_t leader_revision_ = 0;
   std::string leader_address_;
   std::map<LinkId, RegisterNode> registrations_;
-  std::unique_ptr<Timer> registration_timer_;
+  std::deque<std::pair<LinkId, Frame>> starts_;
+  std::unique_ptr<Timer> request_timer_;
   std::optional<ActiveCoordinator> active_;
 };
 

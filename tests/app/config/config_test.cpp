@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "adapters/stage/synthetic_work.h"
+#include "roles/coordinator/pipelines/builtin_pipelines.h"
 #include "roles/coordinator/pipelines/request_expansion.h"
 
 namespace tracksplit {
@@ -31,6 +32,21 @@ TEST(ConfigTest, ConvertsUnitsByKeySuffix) {
   EXPECT_EQ(config.storage.segment_size, 2097152);
   EXPECT_EQ(parse_synthetic_work(config.policy.pipelines.front().stages.front().config.parameters),
             (SyntheticWork{.seed = 9, .cpu = 700us, .delay = 30ms, .decode_cpu = 10us}));
+}
+
+TEST(ConfigTest, AnotherPipelineThatBlursFacesDoesNotBecomeThePublishPipeline) {
+  Config config = parse(R"(
+    [[pipelines]]
+    name = "trial"
+    format = "h264_aac"
+    languages = ["en"]
+    audio_output = "audio"
+    caption_output = ""
+    stages = [{name = "faces", source = "video", kind = "detect_faces", cpu_us = 1000, max_latency_ms = 200},
+              {name = "video", source = "video", kind = "render", input = "faces", cpu_us = 1000, max_latency_ms = 200},
+              {name = "audio", source = "audio", kind = "denoise", cpu_us = 1000, max_latency_ms = 200}])");
+  ASSERT_TRUE(blurs_faces(config.policy.pipelines.front()));
+  EXPECT_EQ(config.ingest.publish_policy.settings.pipeline, "media");
 }
 
 TEST(ConfigTest, ACustomPipelineBecomesTheDefaultOfItsFormat) {

@@ -7,6 +7,15 @@
 #include "roles/coordinator/cluster_state.h"
 
 namespace tracksplit {
+namespace {
+
+/// A publisher then asks again.
+bool is_open_timeout(const std::variant<ChannelId, Error>& result) {
+  const Error* error = std::get_if<Error>(&result);
+  return error != nullptr && error->message.starts_with("no coordinator admitted");
+}
+
+}  // namespace
 
 ChannelRequest make_request(const std::string& name) {
   return {.name = name, .rates = {.video = {33'333us, 2500}, .audio = {20ms, 64}}};
@@ -206,7 +215,11 @@ ControlPlaneTest::OpenResult ControlPlaneTest::open_channel(const ChannelRequest
 }
 
 ChannelId ControlPlaneTest::start_channel(const std::string& name) {
-  const OpenResult result = open_channel(make_request(name));
+  const Duration end_time = simulation_.get_time() + 5s;
+  OpenResult result = open_channel(make_request(name));
+  while (is_open_timeout(result) && simulation_.get_time() < end_time)
+    result = open_channel(make_request(name));
+  EXPECT_LE(simulation_.get_time(), end_time);
   if (const Error* error = std::get_if<Error>(&result)) throw std::runtime_error(error->message);
   return std::get<ChannelId>(result);
 }
@@ -214,18 +227,16 @@ ChannelId ControlPlaneTest::start_channel(const std::string& name) {
 std::vector<Error> ControlPlaneTest::open_channels(int count) {
   std::vector<Error> errors;
   int answer_count = 0;
-  const std::function<void(const std::string&, bool)> send_request = [&](const std::string& name,
-                                                                         bool may_retry) {
-    ingest_->directory->open_channel(make_request(name), {}, [&, name, may_retry](const OpenResult& result) {
+  const Duration end_time = simulation_.get_time() + 8s;
+  const std::function<void(const std::string&)> send_request = [&](const std::string& name) {
+    ingest_->directory->open_channel(make_request(name), {}, [&, name](const OpenResult& result) {
       const Error* error = std::get_if<Error>(&result);
-      // A paced burst may outlast one request. A publisher then asks again.
-      if (error != nullptr && error->message.starts_with("no coordinator admitted") && may_retry)
-        return send_request(name, false);
+      if (is_open_timeout(result) && simulation_.get_time() < end_time) return send_request(name);
       ++answer_count;
       if (error != nullptr) errors.push_back(*error);
     });
   };
-  for (int index = 0; index < count; ++index) send_request(fmt::format("channel-{}", opened_count_++), true);
+  for (int index = 0; index < count; ++index) send_request(fmt::format("channel-{}", opened_count_++));
   EXPECT_TRUE(simulation_.run_until([&] { return answer_count == count; }, 10s));
   return errors;
 }

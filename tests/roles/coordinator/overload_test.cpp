@@ -58,6 +58,39 @@ class OverloadTest : public ControlPlaneTest {
 
 TEST_F(OverloadTest, BurstOnHealthyNodesIsAdmittedWithinTheOpenTimeout) { start_loaded_cluster(3, 500); }
 
+TEST(LoadSignalTest, PausesOverloadOnlyALoopWithoutIdleTime) {
+  for (const bool has_idle_time : {true, false}) {
+    LoadSignal signal;
+    const NodeLoad load{
+        .pressure = has_idle_time ? 0.65F : 0.95F, .queueing_delay = 20ms, .paused_share = 0.5F};
+    for (int index = 0; index < 20; ++index) signal.add_report(Role::merger, load, 50, load_report_interval);
+    EXPECT_EQ(signal.is_overloaded(), !has_idle_time);
+    EXPECT_EQ(signal.count_allowed_starts(50) > 0, has_idle_time);
+  }
+}
+
+TEST_F(OverloadTest, CongestedNetworkOfAnyRoleRefusesChannelsAndMovesNothing) {
+  start_cluster(4);
+  ASSERT_TRUE(open_channels(10).empty());
+  for (const Role role : {Role::merger, Role::ingest, Role::video_processor}) {
+    for (TestNode& node : nodes_) node.load.network_delay = node.entry.role == role ? 50ms : 0ms;
+    simulation_.run_for(4s);
+    EXPECT_THAT(std::get<Error>(open_channel(make_request("late"))).message, HasSubstr("network"));
+  }
+  EXPECT_EQ(get_status()["counters"]["replica_move_count"], 0);
+  for (TestNode& node : nodes_) node.load.network_delay = 0ms;
+  simulation_.run_for(3s);
+  start_channel("late");
+}
+
+TEST_F(OverloadTest, StartIsAnsweredWithinTwoSecondsWithoutACoordinator) {
+  start_cluster(3);
+  for (TestCoordinator& node : coordinators_) node.host.pause();
+  const Duration start_time = simulation_.get_time();
+  EXPECT_EQ(std::get<Error>(open_channel(make_request("news"))).code, ErrorCode::unavailable);
+  EXPECT_LT(simulation_.get_time() - start_time, 2s);
+}
+
 TEST_F(OverloadTest, BurstStopsBelowTheCapacityOfAnyRole) {
   start_loaded_cluster(3, 0);
   for (const Role role : {Role::merger, Role::ingest, Role::video_processor}) {

@@ -46,7 +46,8 @@ TEST_F(DiskAdmissionTest, SimultaneousStartsDoNotOverloadIdleDisks) {
   plan.cluster.disk.bytes_per_second = 10'000'000;
   for (WorkloadOptions& workload : plan.workloads) {
     workload.request.rates.video.kbps = 2500;
-    workload.start_delay = 0s;
+    // The watched channel must be among the admitted ones.
+    workload.start_delay = &workload == &plan.workloads.front() ? 0ms : 10ms;
   }
   start_run();
   run_for(5s);

@@ -30,8 +30,11 @@ class FullPoolTest : public ScriptedRunTest, public testing::WithParamInterface<
     plan.workloads.front().request.languages = {"es"};
     plan.workloads.front().source.keyframe_interval = 2s;
     plan.workloads.resize(load.channel_count, plan.workloads.front());
-    for (int index = 1; index < load.channel_count; ++index)
+    for (int index = 1; index < load.channel_count; ++index) {
       plan.workloads[index].request.name += std::to_string(index);
+      // A channel that does not fit starts when the first ones have ended, so it must not be one of those.
+      plan.workloads[index].start_delay = 2ms * index;
+    }
     start_run();
   }
 

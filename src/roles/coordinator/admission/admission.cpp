@@ -39,6 +39,12 @@ std::optional<Error> check_pool(const ClusterState& state, Source pool, const Po
     return refuse(
         "CPU", fmt::format("{} of {} nodes measure sustained high pressure", pressure_count, nodes.size()));
   }
+  const size_t congested_count = std::ranges::count_if(nodes, [&](const NodeEntry* node) {
+    return state.get_status(node->id).signal.get_network().is_overloaded();
+  });
+  if (congested_count * 2 > nodes.size())
+    return refuse("network",
+                  fmt::format("{} of {} nodes measure sustained queueing", congested_count, nodes.size()));
   return std::nullopt;
 }
 
@@ -113,14 +119,16 @@ std::optional<Error> check_processor_capacity(const ClusterState& state, const C
 
 std::optional<Error> check_ingest_capacity(const ClusterState& state, NodeId ingest) {
   const NodeEntry* node = state.get_view().find_node(ingest);
-  if (node == nullptr || !state.is_overloaded(ingest)) return std::nullopt;
+  if (node == nullptr) return std::nullopt;
+  const bool lacks_network = state.get_status(ingest).signal.get_network().is_overloaded();
+  if (!lacks_network && !state.is_overloaded(ingest)) return std::nullopt;
   if (const NodeEntry* spare = find_spare_ingest(state)) {
     return Error{.code = ErrorCode::unavailable,
                  .message = "this ingest is overloaded",
                  .redirect = spare->client_address};
   }
   return make_capacity_refusal(
-      "ingest CPU (measured queueing delay)",
+      lacks_network ? "ingest network (measured queueing delay)" : "ingest CPU (measured queueing delay)",
       fmt::format("ingest {:?} is overloaded, and no other has capacity", node->name));
 }
 

@@ -29,6 +29,7 @@ const char* find_exhausted_share(const ClusterState& state, const NodeEntry& mer
   const NodeStatus& status = state.get_status(merger.id);
   // The first channel is exempt, so that a small merger can still run one.
   if (status.usage.demand.kbps == 0) return nullptr;
+  if (status.signal.get_network().is_overloaded()) return "merger network (measured queueing delay)";
   const int64_t needed_kbps = status.usage.demand.kbps + demand.kbps;
   if (merger.max_kbps != 0 && needed_kbps > compute_admitted_kbps(merger.max_kbps)) return "merger bandwidth";
   if (status.signal.is_disk_bandwidth_confirmed() &&

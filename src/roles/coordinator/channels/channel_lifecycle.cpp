@@ -22,6 +22,9 @@ namespace {
 
 /// Further starts queue, so that a burst cannot push every start past its timeout.
 constexpr size_t max_concurrent_start_count = 256;
+/// One admission takes about 1.5 ms with 600 nodes. Each message admits a few, and each check more.
+constexpr size_t max_admission_count_per_message = 4;
+constexpr size_t max_admission_count_per_check = 64;
 constexpr size_t max_queued_start_count = 20'000;
 constexpr size_t max_handler_count = 64;
 constexpr size_t max_channel_count = 100'000;
@@ -128,7 +131,7 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
   start.is_continuation ? queued_names_.push_front(request.name) : queued_names_.push_back(request.name);
   is_pacing_ = is_pacing_ && !start.is_continuation;
   starts_.emplace(request.name, std::move(start));
-  admit_queued_starts();
+  admit_queued_starts(max_admission_count_per_message);
 }
 
 void ChannelLifecycle::handle_report(const ChannelReport& report) {
@@ -160,7 +163,7 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
         name, make_capacity_refusal(fmt::format("{} processor pool", get_pool_name(*report.exhausted_pool)),
                                     "no processor accepts a track of the channel"));
   }
-  admit_queued_starts();
+  admit_queued_starts(max_admission_count_per_message);
 }
 
 void ChannelLifecycle::handle_input_end(ChannelId id) {
@@ -303,7 +306,7 @@ void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
   }
   for (const auto& [id, reason] : failed_starts) retry_start(id, reason);
   is_pacing_ = false;
-  admit_queued_starts();
+  admit_queued_starts(max_admission_count_per_check);
 }
 
 void ChannelLifecycle::remove_expired_channel(ChannelId id) {
@@ -327,10 +330,11 @@ void ChannelLifecycle::remove_expired_channel(ChannelId id) {
   }
 }
 
-void ChannelLifecycle::admit_queued_starts() {
+void ChannelLifecycle::admit_queued_starts(size_t max_count) {
   if (is_pacing_) return;
   size_t index = 0;
-  while (index < queued_names_.size() && starts_.size() - queued_names_.size() < max_concurrent_start_count) {
+  while (max_count != 0 && index < queued_names_.size() &&
+         starts_.size() - queued_names_.size() < max_concurrent_start_count) {
     const std::string name = queued_names_[index];
     Start& start = starts_.at(name);
     const NodeId unmeasured_node =
@@ -347,7 +351,11 @@ void ChannelLifecycle::admit_queued_starts() {
     // The capacity may only be on its way to this coordinator.
     if (refusal && state_.is_awaiting_nodes) return;
     queued_names_.erase(queued_names_.begin() + static_cast<ptrdiff_t>(index));
-    if (refusal) finish_start(name, *refusal);
+    if (refusal) {
+      finish_start(name, *refusal);
+    } else {
+      --max_count;
+    }
   }
 }
 

@@ -55,7 +55,7 @@ class ChannelLifecycle {
 
   /// Makes the leader of a live channel end it.
   void stop_channel(ChannelId id, std::string_view reason);
-  void admit_queued_starts();
+  void admit_queued_starts(size_t max_count);
   std::optional<Error> admit_start(Start& start);
   /// Returns the latest incarnation of the name, if `start` continues its timeline.
   const ChannelEntry* find_predecessor(const Start& start) const;

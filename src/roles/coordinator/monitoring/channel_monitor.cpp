@@ -84,6 +84,16 @@ ReplicaHealth ChannelMonitor::assess_replicas(const ChannelEntry& channel) const
   return health;
 }
 
+float ChannelMonitor::compute_late_share() const {
+  using enum ChannelProblem;
+  constexpr std::array late_problems{stalled, suspended, falling_behind, lagging};
+  const auto late_count = std::ranges::count_if(healths_, [&](const auto& item) {
+    const std::vector<ChannelProblem>& problems = item.second.get_problems();
+    return std::ranges::find_first_of(problems, late_problems) != problems.end();
+  });
+  return static_cast<float>(late_count) / static_cast<float>(std::max<size_t>(healths_.size(), 1));
+}
+
 void ChannelMonitor::check_channels(Instant now) {
   const DirectoryView& view = state_.get_view();
   std::erase_if(healths_, [&](const auto& item) {

@@ -21,6 +21,8 @@ class ChannelMonitor {
   void check_channels(Instant now);
   void take_writes(std::vector<StoreWrite>& writes);
 
+  /// Returns the share of the channels whose output is stalled, suspended or behind.
+  float compute_late_share() const;
   /// Null unless the channel is live and has been checked.
   const ChannelHealth* find_health(const ChannelEntry& channel) const;
   /// The worst first. After an election they are the predecessor's, until the channel has been judged again.

@@ -15,7 +15,7 @@ struct MonitorOptions {
 };
 
 /// What the active coordinator tells operators: the condition of each channel, and the events with their
-/// delivery. Nothing here influences admission or placement.
+/// delivery. Only the share of late channels influences placement.
 class ClusterMonitor {
  public:
   static constexpr size_t max_write_count = EventLog::max_write_count + ChannelMonitor::max_write_count + 2;

@@ -20,6 +20,16 @@ constexpr float max_processor_pressure = 0.95F;
 /// A unit and its result are synced one after the other, so viewers notice a slower disk.
 constexpr Duration max_sync_delay = max_output_delay / 10;
 
+/// Of NodeLoad::network_delay.
+constexpr Duration high_network_delay = max_queueing_delay / 2;
+constexpr Duration max_network_delay = 2 * max_queueing_delay;
+/// A loop that is busy or paused for less than this share of the time has idle time.
+constexpr float max_idle_loop_pressure = 0.75F;
+
+LoadLevel classify_network(Duration delay) {
+  return delay >= max_network_delay ? overloaded : delay >= high_network_delay ? high : low;
+}
+
 LoadLevel classify_cpu(Role role, const NodeLoad& load, Duration max_delay) {
   if (load.is_starved && load.queueing_delay >= std::max(max_delay, max_queueing_delay * 2 / 3))
     return severe;
@@ -73,7 +83,13 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
       load.disk.sync_delay - (load.disk.is_copying_history ? stalled_sync_delay / 2 : 0us);
   // An overloaded node reports less often. One pause must still not count as a lasting overload.
   const auto interval_count = std::clamp<int64_t>(interval / load_report_interval, 1, 3);
-  cpu_.add_level(classify_cpu(role, load, max_delay), interval_count);
+  paused_share_ = std::midpoint(paused_share_, load.paused_share);
+  // If the host pauses a loop that has idle time, its events wait as long with fewer channels.
+  const bool is_delayed_by_host = !load.has_cutoff && !load.is_starved &&
+                                  load.pressure < max_idle_loop_pressure && 2 * paused_share_ > load.pressure;
+  cpu_.add_level(std::min(classify_cpu(role, load, max_delay), is_delayed_by_host ? high : severe),
+                 interval_count);
+  network_.add_level(classify_network(is_delayed_by_host ? 0us : load.network_delay), interval_count);
   disk_.add_level(classify_disk(load.disk, sync_delay, channel_count), interval_count);
   const int64_t loaded_count = is_disk_loaded(load.disk.throughput) ? interval_count : -interval_count;
   disk_loaded_time_ =
@@ -86,12 +102,16 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
 
   // Starts that have waited bring seconds of backlog, and several at once would get live channels suspended.
   max_window_ = get_level() >= overloaded ? 0 : cpu_.is_often_overloaded() ? 1 : INT64_MAX;
+  if (network_.get_level() >= high)
+    max_window_ = std::min<int64_t>(max_window_, network_.get_level() == high ? 1 : 0);
   // The pressure of a processor comes in bursts, and its reservations already limit its channels.
   if (is_processor(role)) max_window_ = INT64_MAX;
   initial_start_count_ =
       cpu_.was_recently_high() ? min_initial_start_count : estimate_start_count(role, load, channel_count);
   // The headroom falls at once and rises gradually. Otherwise one low sample would admit another channel.
-  const double headroom = std::max(1 - to_seconds(load.queueing_delay) / to_seconds(max_delay), 0.0);
+  // A CPU quota pauses a loop just as the host does, so such a node gets only one channel at a time.
+  const double headroom =
+      std::max(1 - to_seconds(load.queueing_delay) / to_seconds(max_delay), is_delayed_by_host ? 0.01 : 0.0);
   headroom_ = std::min(headroom, std::midpoint(headroom_, headroom));
   if (!is_processor(role)) growth_factor_ = compute_growth_factor(load.pressure);
   start_counts_ = {0, start_counts_[0], start_counts_[1]};

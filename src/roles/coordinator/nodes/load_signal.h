@@ -27,7 +27,7 @@ inline bool is_disk_loaded(const DiskThroughput& throughput) {
   return throughput.bandwidth_kbps != 0 && throughput.write_kbps >= throughput.bandwidth_kbps / 3;
 }
 
-/// The recent levels of a node's CPU or disk.
+/// The recent levels of a node's CPU, disk or network.
 class ResourceLoad {
  public:
   /// The report covers `interval_count` times load_report_interval.
@@ -63,11 +63,15 @@ class LoadSignal {
   void count_start() { ++start_counts_.front(); }
   /// A start has waited for the node for `duration`. Its backlog grows, so it must not wait indefinitely.
   void record_start_delay(Duration duration) {
-    if (duration >= overload_window) cpu_.confirm_overload();
+    if (duration < overload_window) return;
+    cpu_.confirm_overload();
+    network_.confirm_overload();
   }
 
   const ResourceLoad& get_cpu() const { return cpu_; }
   const ResourceLoad& get_disk() const { return disk_; }
+  /// It limits starts and optional moves. No work leaves because of it, because each move adds traffic.
+  const ResourceLoad& get_network() const { return network_; }
   LoadLevel get_level() const { return std::max(cpu_.get_level(), disk_.get_level()); }
   bool is_overloaded() const { return cpu_.is_overloaded() || disk_.is_overloaded(); }
   bool was_recently_high() const { return cpu_.was_recently_high() || disk_.was_recently_high(); }
@@ -87,6 +91,9 @@ class LoadSignal {
  private:
   ResourceLoad cpu_;
   ResourceLoad disk_;
+  ResourceLoad network_;
+  /// NodeLoad::paused_share, smoothed like the utilization of an event loop.
+  float paused_share_ = 0;
   bool is_severely_overloaded_ = false;
   DiskThroughput disk_throughput_;
   Duration disk_loaded_time_{};

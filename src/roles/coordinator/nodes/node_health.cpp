@@ -11,11 +11,15 @@ constexpr float min_outlier_share = 0.005F;
 constexpr float outlier_factor = 3;
 /// The share of an avoided node counts this many times, so that it returns only after a clear recovery.
 constexpr float hysteresis_factor = 2;
-/// A pool is sized for the loss of one of three zones.
-constexpr size_t min_node_count_per_avoided = 3;
 /// The mean pressure that the other nodes may get when a node becomes avoided, and while it stays so.
 constexpr float max_initial_pressure = 0.7F;
 constexpr float max_lasting_pressure = 0.85F;
+
+/// A small pool is sized for the loss of one of three zones. In a large one, the work of many avoided nodes
+/// would crowd the links of the rest.
+size_t get_max_avoided_count(size_t node_count) {
+  return std::max(std::min<size_t>(node_count / 3, 4), node_count / 10);
+}
 
 void set_avoided(ClusterState& state, NodeEntry node, bool is_avoided) {
   node.is_avoided = is_avoided;
@@ -35,7 +39,8 @@ float compute_median_share(const ClusterState& state, const std::vector<const No
   return shares.empty() ? 0 : shares[shares.size() / 2];
 }
 
-void update_role(ClusterState& state, std::vector<const NodeEntry*>& nodes, float merger_share) {
+void update_role(ClusterState& state, std::vector<const NodeEntry*>& nodes, float merger_share,
+                 const std::function<bool()>& take_token) {
   const auto get_share = [&](const NodeEntry* node) {
     const StutterHistory& stutter = state.get_status(node->id).stutter;
     // A new coordinator keeps its predecessor's decision until it has as much evidence.
@@ -52,8 +57,10 @@ void update_role(ClusterState& state, std::vector<const NodeEntry*>& nodes, floa
   for (const NodeEntry* node : nodes) {
     const auto remaining_count = static_cast<float>(nodes.size() - avoided_count - 1);
     const bool is_avoided =
-        get_share(node) > threshold && avoided_count < nodes.size() / min_node_count_per_avoided &&
-        total_pressure <= remaining_count * (node->is_avoided ? max_lasting_pressure : max_initial_pressure);
+        get_share(node) > threshold && avoided_count < get_max_avoided_count(nodes.size()) &&
+        total_pressure <=
+            remaining_count * (node->is_avoided ? max_lasting_pressure : max_initial_pressure) &&
+        (node->is_avoided || take_token());
     avoided_count += is_avoided ? 1 : 0;
     if (is_avoided != node->is_avoided) set_avoided(state, *node, is_avoided);
   }
@@ -61,7 +68,7 @@ void update_role(ClusterState& state, std::vector<const NodeEntry*>& nodes, floa
 
 }  // namespace
 
-void update_avoided_nodes(ClusterState& state) {
+void update_avoided_nodes(ClusterState& state, const std::function<bool()>& take_token) {
   if (state.is_awaiting_nodes) return;
   std::map<Role, std::vector<const NodeEntry*>> nodes_by_role;
   for (const auto& [id, node] : state.get_view().get_nodes()) {
@@ -71,7 +78,7 @@ void update_avoided_nodes(ClusterState& state) {
   // and an idle one does not.
   const float merger_share = compute_median_share(state, nodes_by_role[Role::merger]);
   for (auto& [role, nodes] : nodes_by_role) {
-    if (!nodes.empty()) update_role(state, nodes, merger_share);
+    if (!nodes.empty()) update_role(state, nodes, merger_share, take_token);
   }
 }
 

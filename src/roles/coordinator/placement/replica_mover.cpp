@@ -71,10 +71,11 @@ void ReplicaMover::handle_report(NodeId leader, const ChannelReport& report) {
   adopt_leader(channel);
 }
 
-void ReplicaMover::plan_moves(bool is_link_state_known) {
+void ReplicaMover::plan_moves(float late_share, bool is_link_state_known) {
   if (state_.now() < next_evacuation_time_) return;
   next_evacuation_time_ = state_.now() + evacuation_interval;
   is_link_state_known_ = is_link_state_known;
+  budget_.update(late_share, is_link_state_known);
   incoming_counts_.clear();
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
     // A channel without a running leader copies nothing.
@@ -89,10 +90,10 @@ void ReplicaMover::plan_moves(bool is_link_state_known) {
     adopt_leader(channel);
     evacuate_leader(channel, move_counts);
     channel.replicas.size() < replication_factor ? add_replica(channel) : evacuate_replica(channel);
-    leave_avoided_mergers(channel, move_counts);
+    if (!budget_.is_in_outage()) leave_avoided_mergers(channel, move_counts);
   }
   const std::vector<NodeId> stable_mergers = update_stable_mergers();
-  if (stable_mergers.empty() || state_.now() < next_rebalance_time_) return;
+  if (stable_mergers.empty() || !budget_.allows_rebalancing() || state_.now() < next_rebalance_time_) return;
   next_rebalance_time_ = state_.now() + rebalance_interval;
   rebalance_leaders(stable_mergers);
   rebalance_replicas(stable_mergers);
@@ -106,8 +107,17 @@ bool ReplicaMover::has_failed(NodeId merger) const {
   return state_.now() >= status.repair_time;
 }
 
+bool ReplicaMover::is_leaving_for_good(NodeId merger) const {
+  const NodeState node_state = state_.get_node_state(merger);
+  return node_state == NodeState::lost || node_state == NodeState::draining;
+}
+
 bool ReplicaMover::is_evacuating(NodeId merger) const {
   return is_running(merger) && !state_.is_eligible(merger);
+}
+
+bool ReplicaMover::has_busy_network(NodeId merger) const {
+  return state_.get_status(merger).signal.get_network().get_confirmed_level() >= LoadLevel::high;
 }
 
 bool ReplicaMover::is_changing_member(const ChannelEntry& channel) const {
@@ -137,7 +147,8 @@ void ReplicaMover::adopt_leader(const ChannelEntry& channel) {
 void ReplicaMover::evacuate_leader(const ChannelEntry& channel, MoveCounts& move_counts) {
   const NodeId preferred = channel.replicas.front();
   // An evacuating leader must also stop waiting for a successor that has failed.
-  if (!is_evacuating(is_running(preferred) ? preferred : state_.get_status(channel.id).leader)) return;
+  const NodeId source = is_running(preferred) ? preferred : state_.get_status(channel.id).leader;
+  if (!is_evacuating(source) || !(is_leaving_for_good(source) || budget_.allows_repair())) return;
   const NodeId successor = find_least_leading_follower(channel);
   if (successor != NodeId::none && move_counts[preferred]++ < max_leader_move_count)
     move_leader(channel, successor);
@@ -203,7 +214,15 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
       state_.now() - status.placement_time < settle_timeout)
     return;
 
+  // A log on one disk cannot wait.
+  const bool is_limited = budget_.is_in_outage() && !is_leaving_for_good(leaving) && !has_one_holder;
+  if (is_limited && !budget_.allows_repair()) return;
   const NodeId target = choose_replacement(state_, channel, leaving, incoming_counts_);
+  if (is_limited &&
+      (target == NodeId::none || incoming_counts_.contains(target) || has_busy_network(target))) {
+    // The search counts too, so that a pass does not repeat it for every channel.
+    return budget_.count_leader_move();
+  }
   if (target != NodeId::none) move_replica(channel, leaving, target);
 }
 
@@ -262,7 +281,7 @@ void ReplicaMover::leave_avoided_mergers(const ChannelEntry& channel, MoveCounts
 
 std::vector<NodeId> ReplicaMover::update_stable_mergers() {
   const auto is_fit = [this](NodeId merger) {
-    return state_.is_eligible(merger) && !is_poorly_connected(state_, merger);
+    return state_.is_eligible(merger) && !is_poorly_connected(state_, merger) && !has_busy_network(merger);
   };
   std::erase_if(eligible_since_, [&](const auto& item) { return !is_fit(item.first); });
   std::vector<NodeId> mergers;
@@ -297,6 +316,7 @@ void ReplicaMover::rebalance_leaders(const std::vector<NodeId>& mergers) {
 
   std::set<NodeId> involved;
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    if (!budget_.allows_rebalancing()) return;
     const NodeId source = channel.replicas.front();
     if (involved.contains(source) || !is_balanceable(channel) || get_leader_weight(source) <= max_weight)
       continue;
@@ -330,6 +350,7 @@ void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers) {
     if (usage.demand.weight < state_.get_status(lightest->id).usage.demand.weight) lightest = node;
   }
   for (const auto& [zone, target] : targets) {
+    if (!budget_.allows_rebalancing()) return;
     // Of the possible moves, prefer one that separates machines or zones, then locality, then the heaviest
     // source.
     const ChannelEntry* best_channel = nullptr;
@@ -396,6 +417,7 @@ void ReplicaMover::set_preferred_leader(const ChannelEntry& channel, NodeId lead
 
 void ReplicaMover::move_leader(const ChannelEntry& channel, NodeId leader) {
   ++counters_.leader_move_count;
+  budget_.count_leader_move();
   state_.get_status(channel.id).handover_deadline = state_.now() + handover_timeout;
   set_preferred_leader(channel, leader);
 }
@@ -404,6 +426,7 @@ void ReplicaMover::move_replica(const ChannelEntry& channel, NodeId source, Node
   spdlog::debug("moving a replica: channel={:?} source={:x} target={:x}", channel.name, to_integer(source),
                 to_integer(target));
   ++counters_.replica_move_count;
+  budget_.count_replica_move();
   ++incoming_counts_[target];
   std::vector<NodeId> replicas = channel.replicas;
   std::vector<NodeId> retiring = channel.retiring;

@@ -1,28 +1,32 @@
 #pragma once
 
 #include "roles/coordinator/coordinator_counters.h"
+#include "roles/coordinator/placement/move_budget.h"
 #include "roles/coordinator/placement/placement.h"
 
 namespace tracksplit {
 
-/// Changes the placement of channels, by one member per channel at a time: at once when a merger fails, and
-/// at a bounded pace when one drains, is ineligible or has too much load.
+/// Changes the placement of channels, by one member per channel at a time: when a merger fails, drains, is
+/// ineligible or has too much load. The MoveBudget sets the pace.
 class ReplicaMover {
  public:
   ReplicaMover(ClusterState& state, CoordinatorCounters& counters) : state_(state), counters_(counters) {}
 
   /// `report` must name a channel of the view, and come from its latest known leader.
   void handle_report(NodeId leader, const ChannelReport& report);
-  /// Starts the moves that are due. Call it a few times per second. Without `is_link_state_known`, a merger
-  /// that is not connected may still be looking for this coordinator.
-  void plan_moves(bool is_link_state_known);
+  /// Starts the moves that are due. Call it a few times per second. See MoveBudget::update.
+  void plan_moves(float late_share, bool is_link_state_known);
+  MoveBudget& get_budget() { return budget_; }
 
  private:
   using MoveCounts = std::map<NodeId, int>;
 
   bool has_failed(NodeId merger) const;
+  /// A merger that is lost or draining will not return, so its work never waits for the budget.
+  bool is_leaving_for_good(NodeId merger) const;
   /// `merger` is running, but is draining or ineligible.
   bool is_evacuating(NodeId merger) const;
+  bool has_busy_network(NodeId merger) const;
   /// The last of its replicas does not vote yet.
   bool is_changing_member(const ChannelEntry& channel) const;
   bool is_running(NodeId merger) const;
@@ -51,6 +55,7 @@ class ReplicaMover {
 
   ClusterState& state_;
   CoordinatorCounters& counters_;
+  MoveBudget budget_{state_};
   Instant next_evacuation_time_;
   Instant next_rebalance_time_;
   std::map<NodeId, Instant> eligible_since_;

@@ -181,13 +181,13 @@ TEST_F(PlacementTest, IneligibleMergerLosesItsLeadershipsAndWithASpareItsReplica
   state.get_status(ineligible.entry.id).ineligibility_reason = "slow disk";
   CoordinatorCounters counters;
   ReplicaMover mover(state, counters);
-  mover.plan_moves(true);
+  mover.plan_moves(0, true);
   EXPECT_EQ(state.get_status(ineligible.entry.id).usage.leader_count, 0);
   EXPECT_EQ(counters.replica_move_count, 0);
 
   state.get_status(NodeId{99}).is_connected = true;
   state.advance_time(1s);
-  mover.plan_moves(true);
+  mover.plan_moves(0, true);
   EXPECT_EQ(state.get_status(NodeId{99}).usage.replica_count, 8);
 }
 

@@ -1,0 +1,97 @@
+#include <gmock/gmock.h>
+
+#include "roles/coordinator/control_plane_fixture.h"
+
+namespace tracksplit {
+namespace {
+
+using testing::AllOf;
+using testing::Gt;
+using testing::Le;
+
+class MoveBudgetTest : public ControlPlaneTest {
+ protected:
+  static constexpr int channel_count = 400;
+
+  void SetUp() override {
+    start_cluster(30);
+    ASSERT_TRUE(open_channels(channel_count).empty());
+    simulation_.run_for(20s);
+  }
+
+  void kill_zone() {
+    for (TestNode* merger : mergers_) {
+      if (merger->entry.zone == "zone-1") kill_node(*merger);
+    }
+  }
+
+  int count_moves(const char* counter, Duration duration) {
+    const int previous_count = get_status()["counters"][counter];
+    simulation_.run_for(duration);
+    return get_status()["counters"][counter].get<int>() - previous_count;
+  }
+
+  size_t count_replicas_in_zone() const {
+    size_t count = 0;
+    for (const TestNode* merger : mergers_)
+      count += merger->entry.zone == "zone-1" ? count_replicas(*merger) : 0;
+    return count;
+  }
+};
+
+TEST_F(MoveBudgetTest, TwoFailedMergersAreRepairedAtOnce) {
+  kill_node(*mergers_[1]);
+  kill_node(*mergers_[4]);
+  simulation_.run_for(1500ms);
+  EXPECT_EQ(count_replicas(*mergers_[1]) + count_replicas(*mergers_[4]), 0);
+}
+
+TEST_F(MoveBudgetTest, ZoneThatFailsWithTheCoordinatorIsRepairedGraduallyAndCompletely) {
+  kill_zone();
+  kill_coordinator(get_leader());
+  simulation_.run_for(8s);
+  EXPECT_EQ(count_replicas_in_zone(), channel_count);
+  EXPECT_THAT(count_moves("replica_move_count", 10s), AllOf(Gt(30), Le(70)));
+  simulation_.run_for(70s);
+  EXPECT_EQ(count_replicas_in_zone(), 0);
+}
+
+TEST_F(MoveBudgetTest, ReturningZoneGetsItsLeadershipsGradually) {
+  kill_zone();
+  simulation_.run_for(25s);
+  for (TestNode* merger : mergers_) {
+    if (!merger->directory) start_node(*merger);
+    // The others must not be repaired at once just because they are only a few.
+    simulation_.run_for(100ms);
+  }
+  EXPECT_EQ(count_moves("replica_move_count", 10s), 0);
+  int total_count = 0;
+  for (int second = 0; second < 20; ++second) {
+    const int count = count_moves("leader_move_count", 1s);
+    EXPECT_LE(count, 36);
+    total_count += count;
+  }
+  EXPECT_GT(total_count, 0);
+}
+
+TEST_F(MoveBudgetTest, LostMergerIsRepairedAtOnceDuringAnOutage) {
+  kill_zone();
+  simulation_.run_for(2s);
+  ASSERT_EQ(execute_request({AdminAction::remove_node, mergers_[1]->entry.name}), AdminOutcome::ok);
+  simulation_.run_for(1s);
+  EXPECT_EQ(count_replicas(*mergers_[1]), 0);
+}
+
+TEST_F(MoveBudgetTest, NothingIsRebalancedWhileChannelsAreLate) {
+  output_activity_.excess_lag = 5s;
+  simulation_.run_for(2s);
+  const TestNode& merger = add_merger(0);
+  simulation_.run_for(30s);
+  EXPECT_EQ(count_replicas(merger), 0);
+  output_activity_.excess_lag = 0s;
+  simulation_.run_for(5s);
+  EXPECT_GT(count_replicas(merger), 0);
+}
+
+}  // namespace
+}  // namespace tracksplit
