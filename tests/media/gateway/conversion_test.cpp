@@ -234,6 +234,32 @@ TEST_F(ConversionTest, PauseRepeatsTheLastPictureAndLosesNoFrame) {
   }
 }
 
+TEST_F(ConversionTest, PauseWithinTheReorderDepthOfAKeyframeIsFilled) {
+  const std::vector<MediaFrame> clip = encode_frames({.duration_s = 6, .b_frame_count = 2});
+  for (const size_t kept_count : {1, 2}) {
+    SCOPED_TRACE(kept_count);
+    progress = {};
+    units = {};
+    // The keyframes have the indexes 30 and 120.
+    std::vector<MediaFrame> frames;
+    for (size_t count = 0; const MediaFrame& frame : clip) {
+      if (frame.source == Source::audio || ++count <= 30 + kept_count || count > 120) frames.push_back(frame);
+    }
+    publish_frames(frames);
+    EXPECT_EQ(analyze_clip(units).errors, "");
+    for (size_t index = 1; index < units.video.size(); ++index)
+      ASSERT_LE(units.video[index].timestamp - units.video[index - 1].timestamp, 110ms) << index;
+    // Only the repetitions that are sent during the pause are marked. A merger would reject later ones.
+    EXPECT_GT(std::ranges::count_if(units.video,
+                                    [](const Unit& unit) { return unit.has_flag(unit_flags::repeated); }),
+              30);
+    const SourceTime resume_time = units.video.back().timestamp - 59 * 33'334us - 2ms;
+    EXPECT_EQ(
+        std::ranges::count_if(units.video, [&](const Unit& unit) { return unit.timestamp >= resume_time; }),
+        60);
+  }
+}
+
 TEST_F(ConversionTest, RepetitionsThatDisplaceLateVideoAreMarked) {
   std::vector<MediaFrame> frames = encode_frames({.duration_s = 9});
   const Duration delay_start_time = frames.front().decode_time + 2s;

@@ -10,6 +10,8 @@ constexpr Duration keyframe_interval = 1990ms;
 /// Bounds the work for one request. The start of a longer pause stays a gap.
 constexpr Duration max_repeat_span = 10s;
 constexpr Duration late_picture_interval = min_video_pause / 2;
+/// A decoder holds back at most 16 pictures.
+constexpr size_t max_first_frame_count = 16;
 constexpr uint32_t max_kbps = 100'000;
 
 PictureSize get_picture_size(const AVFrame& picture) {
@@ -29,20 +31,30 @@ ConversionResult VideoConverter::convert_frame(const ConversionRequest& request)
   if (request.frame) {
     last_decode_time_ = request.frame->decode_time;
     decoder_.decode_frame(*request.frame);
+    if (picture_ != nullptr) {
+      first_frames_.clear();
+    } else if (first_frames_.size() < max_first_frame_count) {
+      first_frames_.push_back(*request.frame);
+    }
   }
   if (request.is_last) decoder_.flush();
   if (early_picture_ && (request.is_last || Duration(early_picture_->pts) <= settings_.repeat_end_time))
     present_picture(std::move(early_picture_));
+  if (settings_.repeat_end_time && picture_ == nullptr) decode_held_picture();
   if (settings_.repeat_end_time) repeat_picture(*settings_.repeat_end_time, Content::substitute);
   return std::exchange(result_, {});
 }
 
+void VideoConverter::describe_source_picture(AVFrame& picture) {
+  result_.source_picture_size = get_picture_size(picture);
+  const ByteSpan matrix = get_side_data(picture, AV_FRAME_DATA_DISPLAYMATRIX);
+  if (picture.key_frame != 0 || !matrix.empty()) orientation_ = Bytes::copy_from(matrix);
+  set_side_data(picture, AV_FRAME_DATA_DISPLAYMATRIX, orientation_);
+}
+
 void VideoConverter::handle_decoded_picture(FfmpegPointer<AVFrame> picture) {
   if (picture->pts == AV_NOPTS_VALUE) return;
-  result_.source_picture_size = get_picture_size(*picture);
-  const ByteSpan matrix = get_side_data(*picture, AV_FRAME_DATA_DISPLAYMATRIX);
-  if (picture->key_frame != 0 || !matrix.empty()) orientation_ = Bytes::copy_from(matrix);
-  set_side_data(*picture, AV_FRAME_DATA_DISPLAYMATRIX, orientation_);
+  describe_source_picture(*picture);
   if (early_picture_) {
     if (picture_ && early_picture_->pts >= picture->pts)
       early_picture_->pts = (picture_->pts + picture->pts) / 2;
@@ -71,6 +83,17 @@ void VideoConverter::present_picture(FfmpegPointer<AVFrame> picture) {
   if (settings_.limits_frame_rate && time < due_time_ - interval / 4) return;
   due_time_ = std::clamp(due_time_, time - interval / 2, time + interval / 4) + interval;
   encode_picture(time, Content::own);
+}
+
+// A flush would discard the references of the frames after the pause, so this takes a second decoder.
+void VideoConverter::decode_held_picture() {
+  SourceDecoder decoder([this](FfmpegPointer<AVFrame> picture) {
+    if (picture->pts == AV_NOPTS_VALUE) return;
+    describe_source_picture(*picture);
+    picture_ = std::move(picture);
+  });
+  for (const MediaFrame& frame : std::exchange(first_frames_, {})) decoder.decode_frame(frame);
+  decoder.flush();
 }
 
 void VideoConverter::repeat_picture(Duration end_time, Content content) {

@@ -17,8 +17,12 @@ class VideoConverter {
   /// A substitute frame has a timestamp for which the source may still send a picture.
   enum class Content : uint8_t { own, substitute };
 
+  /// Reports its size, and gives it the stream's orientation.
+  void describe_source_picture(AVFrame& picture);
   void handle_decoded_picture(FfmpegPointer<AVFrame> picture);
   void present_picture(FfmpegPointer<AVFrame> picture);
+  /// Sets `picture_` to the last one that the decoder holds back.
+  void decode_held_picture();
   void repeat_picture(Duration end_time, Content content);
   void encode_picture(Duration time, Content content);
 
@@ -32,6 +36,8 @@ class VideoConverter {
   Bytes orientation_;
   /// A picture that left the decoder long before its time: it follows a pause, or that time is wrong.
   FfmpegPointer<AVFrame> early_picture_;
+  /// The frames before the first picture has left the decoder.
+  std::vector<MediaFrame> first_frames_;
   /// The latest picture as decoded, and as converted if it has been encoded.
   FfmpegPointer<AVFrame> picture_;
   FfmpegPointer<AVFrame> converted_picture_;
