@@ -47,9 +47,10 @@ test('the buffer ignores a single outage whose backlog grows for 6 s before it s
   assert.ok(Math.abs(30 - controller.getTargetPosition(30) - steadyBuffer) < 0.001);
 });
 
-test('the buffer covers repeated outages at either setting', () => {
-  assert.ok(simulateStream({ delay: 'lowest', duration: 10 }).buffer < steadyBuffer / 2);
-  for (const delay of ['default', 'lowest']) {
+test('the buffer covers repeated outages at each setting', () => {
+  const delays = ['smooth', 'default', 'lowest'];
+  assert.deepEqual(delays.map((delay) => simulateStream({ delay, duration: 10 }).buffer.toFixed(2)), ['0.35', '0.18', '0.15']);
+  for (const delay of delays) {
     const { buffer } = simulateStream({ delay, duration: 20, outages: repeatedOutages });
     assert.ok(buffer > 0.7 && buffer < 1.5, `buffer=${buffer}`);
   }
@@ -71,8 +72,8 @@ test('a position that advances in steps does not change the rate', () => {
   }
 });
 
-test('a higher stall level raises the lowest buffer, but not the default one', () => {
+test('a higher stall level raises the lowest buffer, but not the smooth one', () => {
   const stream = { duration: 10, stallLevel: STALL_LEVELS_S.firefox };
-  assert.equal(simulateStream(stream).buffer, steadyBuffer);
+  assert.equal(simulateStream({ ...stream, delay: 'smooth' }).buffer, simulateStream({ delay: 'smooth', duration: 10 }).buffer);
   assert.ok(simulateStream({ ...stream, delay: 'lowest' }).buffer > STALL_LEVELS_S.firefox + FRAME_DURATION_S);
 });

@@ -26,9 +26,11 @@ globalThis.Hls = class extends EventEmitter {
   attachMedia() {}
   loadSource() {}
   stopLoad() {}
+  destroy = mock.fn();
   startLoad = mock.fn();
 };
 const { EdgeList } = await import(`${directory}/edge_list.js`);
+const { HlsPosition } = await import(`${directory}/hls_continuity.js`);
 const { HlsSource } = await import(`${directory}/hls_source.js`);
 
 async function advanceTime(durationMs) {
@@ -49,15 +51,15 @@ async function startSource(status, incarnation) {
   const video = Object.assign(new EventTarget(), { src: 'blob:', currentTime: 15.5 });
   const source = new HlsSource(video, settings, new EdgeList(settings), {
     onAttach: () => attachment.emit('attach'), onProblem: (problem) => events.push(problem), onRestart: () => events.push('restart'),
-  });
+  }, new HlsPosition());
   await once(attachment, 'attach');
-  return { hls: source.hls, events };
+  return { source, hls: source.hls, events };
 }
 
 /** The playlist ends 500 ms after the element's position. */
 async function endPlaylist(status, incarnation) {
   const { hls, events } = await startSource(status, incarnation);
-  hls.emit('LEVEL_LOADED', '', { details: { live: false, edge: 16 } });
+  for (const live of [true, false]) hls.emit('LEVEL_LOADED', '', { details: { live, edge: 16, url: hls.levels[0].uri } });
   return events;
 }
 
@@ -86,3 +88,35 @@ for (const [status, expectedProblem] of [[200, 'ended'], [404, 'ended'], [503, '
     assert.deepEqual([...new Set(events)], [expectedProblem]);
   });
 }
+
+for (const hasBeenLive of [true, false]) {
+  test(`plays the rest of an ended show only if it has seen it live, with hasBeenLive=${hasBeenLive}`, async () => {
+    const { hls, events } = await startSource(200, 7);
+    for (const live of [hasBeenLive, false]) hls.emit('LEVEL_LOADED', '', { details: { live, edge: 16, url: hls.levels[0].uri } });
+    await advanceTime(100);
+    assert.deepEqual([events, hls.destroy.mock.callCount()], [['ended'], hasBeenLive ? 0 : 1]);
+  });
+}
+
+test('is behind at 10 s, even if that is its target', async () => {
+  const { source, hls } = await startSource(200, 7);
+  assert.deepEqual([2, 10].map((latency) => Object.assign(hls, { latency, maxLatency: 21 }) && source.isBehind), [false, true]);
+});
+
+test('changes between parts and segments rarely on a path whose round trip varies around the limit', async (context) => {
+  const { hls } = await startSource(200, 7);
+  let nowMs = 0;
+  context.mock.method(performance, 'now', () => nowMs);
+  hls.config = { lowLatencyMode: true };
+  const countChanges = (durationMs, getRoundTripMs) => {
+    let changeCount = 0;
+    for (const endMs = nowMs + durationMs; nowMs < endMs; nowMs += 100) {
+      const { lowLatencyMode } = hls.config;
+      hls.emit('FRAG_LOADED', '', { frag: { type: 'audio', stats: { loading: { start: 0, first: getRoundTripMs() } } } });
+      if (hls.config.lowLatencyMode !== lowLatencyMode) ++changeCount;
+    }
+    return changeCount;
+  };
+  assert.equal(countChanges(60_000, () => (nowMs % 2000 < 1000 ? 60 : 90)), 1);
+  assert.deepEqual([countChanges(2000, () => 20), hls.config.lowLatencyMode], [1, true]);
+});

@@ -10,7 +10,7 @@ let video, steering;
 
 beforeEach(() => {
   video = Object.assign(new EventTarget(), { currentTime: 0, playbackRate: 1, buffered: { length: 1, start: () => 10, end: () => 10.2 } });
-  const controller = new DelayController('default');
+  const controller = new DelayController('smooth');
   controller.addArrival(0, 10.2);
   steering = new PlaybackSteering(video, controller);
 });
@@ -24,7 +24,7 @@ test('does not seek back if the element has started to play during the first bac
 
 test('reports a hold for lack of media as a stall, until media arrives', ({ mock }) => {
   mock.timers.enable({ apis: ['setTimeout'] });
-  const controller = new DelayController('default');
+  const controller = new DelayController('smooth');
   const stallChanges = [];
   steering.destroy();
   steering = new PlaybackSteering(video, controller, () => stallChanges.push(steering.isStalled));
@@ -62,7 +62,7 @@ test('a new timeline of an output shows nothing before the position at which the
   positions.savePosition('7 0', { played: { length: 0 }, currentTime: 0 });
   const minPosition = positions.getMinPosition('7 0', 9);
   assert.deepEqual([positions.getMinPosition('8 0', 9), positions.getMinPosition('7 0', -100)], [0, 0]);
-  const controller = new DelayController('default');
+  const controller = new DelayController('smooth');
   controller.addArrival(0, 10.2);
   steering.destroy();
   steering = new PlaybackSteering(video, controller, undefined, minPosition);

@@ -32,7 +32,7 @@ function startClient(options = {}) {
   const edges = new EdgeList({ channel: 'news', origin: 'http://a/', ...options });
   client = new StreamClient(new URL('ws://a/live/news/stream'), options, edges, {
     onBlocked: () => events.push('blocked'),
-    onLanguageKept: (language) => events.push(`kept ${language}`),
+    onLanguageKept: (language, problem) => events.push(`kept ${language}: ${problem}`),
     onDiscontinuity: () => events.push('discontinuity'),
     onDescription: () => {},
     onBundle: ({ index }) => events.push(Number(index)),
@@ -139,7 +139,7 @@ test('keeps its language and its connection if the token has expired before a sw
   client.selectLanguage('es');
   sockets[1].sendError(UNAUTHORIZED, '', 'the token has expired');
   sockets[0].sendBundles(1);
-  assert.deepEqual([events, getOpenHosts()], [['kept fr', 1], ['a']]);
+  assert.deepEqual([events, getOpenHosts()], [['kept fr: token-expired', 1], ['a']]);
 });
 
 test('tells a revoked token from a wrong one, and does not retry', () => {
@@ -350,5 +350,5 @@ test('keeps its connection on a slow link if the token has expired before a swit
   client.selectLanguage('es');
   await playLowestRendition(50);
   sockets[1].sendError(UNAUTHORIZED, '', 'the token has expired');
-  assert.deepEqual([events.at(-1), sockets[0].isClosed], ['kept fr', false]);
+  assert.deepEqual([events.at(-1), sockets[0].isClosed], ['kept fr: token-expired', false]);
 });

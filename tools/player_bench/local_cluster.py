@@ -47,10 +47,11 @@ class LocalCluster:
         """Returns the addresses for native clients of the ingests or the edges."""
         return re.findall(rf"^{role}-\d+ +\d+ +\S+ +(\S+)", self._table, re.MULTILINE)
 
+    def make_command(self, *arguments: str) -> list[str]:
+        return [self._program, *arguments, f"--coordinators={self._coordinators}", *self._credentials_flags]
+
     def run_command(self, *arguments: str) -> str:
-        return subprocess.check_output(
-            [self._program, *arguments, f"--coordinators={self._coordinators}", *self._credentials_flags],
-            text=True)
+        return subprocess.check_output(self.make_command(*arguments), text=True)
 
     def signal_node(self, name: str, signal_number: int) -> None:
         os.kill(self.process_ids[name], signal_number)

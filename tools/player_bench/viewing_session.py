@@ -25,7 +25,8 @@ DUPLICATE_CONFIG = "[duplicates]\nmin_viewer_count = 1\nmin_viewers_per_core = 0
 
 
 class ViewingSession:
-    def __init__(self, stack: ExitStack, program: str, browser_name: str, config_text: str = "") -> None:
+    def __init__(self, stack: ExitStack, program: str, browser_name: str, config_text: str = "",
+                 edge_count: int = 2) -> None:
         """`stack` ends its processes."""
         self._stack = stack
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
@@ -36,8 +37,8 @@ class ViewingSession:
         self._publish_token, self._playback_token = self.issue_token("publish"), self.issue_token("playback")
         (directory / "config.toml").write_text(config_text)
         self.cluster = stack.enter_context(closing(LocalCluster(
-            program, "--edges=2", "--ingests=4", "--mergers=5", f"--config={directory}/config.toml",
-            credentials_directory=credentials_directory)))
+            program, f"--edges={edge_count}", "--ingests=4", "--mergers=5",
+            f"--config={directory}/config.toml", credentials_directory=credentials_directory)))
         self.browser = stack.enter_context(closing(start_browser(browser_name, directory / "profile")))
 
     def issue_token(self, scope: str, *flags: str) -> str:

@@ -7,8 +7,10 @@
 export const STALL_LEVELS_S = { default: 0.1, firefox: 0.17 };
 const MAX_STALL_LEVEL_S = 0.4;
 const STALL_LEVEL_STEP_S = 0.03;
-// The default covers the failover of any one node.
-const MIN_BUFFERS_S = { default: 0.35, lowest: 0 };
+// The default covers the failover of an edge, a merger or an audio processor, and of a video processor that has a
+// duplicate. Without one, that freezes the picture for 0.2 to 0.4 s, which `smooth` shortens by its 170 ms of further
+// delay. Choose it where a rare freeze costs more than delay (journal/player.md).
+const MIN_BUFFERS_S = { smooth: 0.35, default: 0.18, lowest: 0 };
 // Above the stall level. Bundles end at audio packets, so their lateness varies by this much on any network.
 const MIN_RESERVE_S = 0.05;
 const MAX_BUFFER_S = 4;
@@ -49,7 +51,7 @@ export class DelayController {
 
   /** Reserves the time to repair a loss before the first one has happened. @param {number} handshakeTime */
   setHandshakeTime(handshakeTime) {
-    this.#retransmissionTime = this.#delay === 'default' ? 1.5 * handshakeTime : 0;
+    this.#retransmissionTime = this.#delay === 'lowest' ? 0 : 1.5 * handshakeTime;
   }
 
   /** @param {number} level The buffer at a stall. It may include media that arrived just after it. */

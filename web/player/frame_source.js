@@ -81,8 +81,10 @@ export class FrameSource {
         this.#isDiscontinuous = true;
         if (isSkip) this.#endTimeline();
       },
-      onLanguageKept: (language) => {
+      onLanguageKept: (language, problem) => {
+        const isRefused = language !== (settings.language ?? '');
         settings.language = language;
+        if (isRefused) listener.onLanguageRefused(problem);
         listener.onChange();
       },
       onBlocked: () => this.#fallBackToHls(),
@@ -235,7 +237,10 @@ export class FrameSource {
   #handleProblem(problem) {
     // Only an accepted viewer gets a description, so one that waits asks for the other edges.
     if (problem !== this.#problem && problem !== 'reconnecting') this.#edges.probeAddress(this.#edges.lastAddress);
-    if (problem === 'ended') this.#timeline?.writer.endStream();
+    if (problem === 'ended') {
+      this.#timeline?.writer.endStream();
+      this.#captions.removeCues();
+    }
     if (problem !== 'reconnecting') this.#endTimeline();
     this.#problem = problem;
     this.#listener.onProblem(problem);

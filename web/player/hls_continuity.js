@@ -39,6 +39,11 @@ export class HlsPosition {
     this.#dateMs = playingDate.getTime();
   }
 
+  /** Whether an earlier source has played the incarnation. @param {LevelDetails} playlist */
+  hasPlayed(playlist) {
+    return getIncarnationPath(playlist) === this.#incarnationPath;
+  }
+
   /**
    * Starts at the saved position if hls.js would start before it.
    * @param {Hls} hls @param {HTMLVideoElement} video @param {LevelDetails} playlist The first one of `hls`.
@@ -46,7 +51,7 @@ export class HlsPosition {
    */
   restorePosition(hls, video, playlist, signal) {
     const fragment = playlist.fragments.at(-1);
-    if (!fragment?.programDateTime || getIncarnationPath(playlist) !== this.#incarnationPath) return;
+    if (!fragment?.programDateTime || !this.hasPlayed(playlist)) return;
     const position = fragment.start + REORDER_DELAY_S + (this.#dateMs - fragment.programDateTime) / 1000 + MIN_SEEK_DISTANCE_S;
     const defaultPosition = (playlist.live && hls.liveSyncPosition) || 0;
     // A position far beyond the end is of another cluster's incarnation with the same number.

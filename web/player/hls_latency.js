@@ -11,6 +11,9 @@ const LATENCY_GROWTH_PER_STALL = 0.15;
 const STALL_EXPIRY_MS = 30_000;
 // hls.js requests one part at a time, which cannot keep up on a path that needs more latency than this.
 const MAX_PART_LATENCY_S = 3;
+// Each change between parts and segments interrupts playback, so a return to parts needs a margin and a stable path.
+const MAX_RETURN_LATENCY_S = 2;
+const MIN_SEGMENT_MODE_MS = STALL_EXPIRY_MS;
 // A segment is listed up to 4 s after its start, and then has to be loaded.
 const SEGMENT_DELAY_S = 5;
 // The playlists of one player.
@@ -38,10 +41,10 @@ async function pollForChange(blockingUrl, previousText, isActive) {
   }
 }
 
-/** @param {number} roundTrip In seconds. @param {number} stallCount */
-export function getLatencyOptions(roundTrip, stallCount) {
+/** @param {number} roundTrip In seconds. @param {number} stallCount @param {number} maxPartLatency In seconds. */
+export function getLatencyOptions(roundTrip, stallCount, maxPartLatency = MAX_PART_LATENCY_S) {
   const latency = Math.max(MIN_LATENCY_S, LATENCY_IN_ROUND_TRIPS * roundTrip) * (1 + LATENCY_GROWTH_PER_STALL * stallCount);
-  const lowLatencyMode = latency <= MAX_PART_LATENCY_S;
+  const lowLatencyMode = latency <= maxPartLatency;
   const liveSyncDuration = lowLatencyMode ? latency : Math.min(latency + SEGMENT_DELAY_S, MAX_LATENCY_S);
   return { lowLatencyMode, liveSyncDuration, liveMaxLatencyDuration: 1 + 2 * liveSyncDuration };
 }
@@ -63,6 +66,8 @@ export function adaptLatency(hls, { Events, ErrorDetails }) {
   let roundTrips = [];
   /** @type {number[]} */
   let stallTimes = [];
+  // The first choice rests on two requests, so the first measurement may correct it.
+  let partModeTime = NaN;
   hls.on(Events.ERROR, (_, { details }) => {
     if (details === ErrorDetails.BUFFER_STALLED_ERROR) stallTimes.push(performance.now());
   });
@@ -74,7 +79,10 @@ export function adaptLatency(hls, { Events, ErrorDetails }) {
     stallTimes = stallTimes.filter((time) => performance.now() - time < STALL_EXPIRY_MS);
     if (roundTrips.length < ROUND_TRIP_SAMPLE_COUNT) return;
     const median = [...roundTrips].sort((left, right) => left - right)[ROUND_TRIP_SAMPLE_COUNT >> 1];
-    Object.assign(hls.config, getLatencyOptions(median, stallTimes.length));
+    const now = performance.now();
+    if (hls.config.lowLatencyMode || Number.isNaN(partModeTime)) partModeTime = now;
+    const returnLatency = now - partModeTime < MIN_SEGMENT_MODE_MS ? 0 : MAX_RETURN_LATENCY_S;
+    Object.assign(hls.config, getLatencyOptions(median, stallTimes.length, partModeTime === now ? MAX_PART_LATENCY_S : returnLatency));
   });
 }
 

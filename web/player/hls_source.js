@@ -18,6 +18,8 @@ import { getTokenProblem, makeChannelUrl, MediaSourceClass, MIN_SEEK_DISTANCE_S,
 /** @type {Record<number, Problem>} */
 const PROBLEMS_BY_STATUS = { 404: 'offline', 410: 'stopped', 415: 'unplayable' };
 const POLL_TIMEOUT_MS = 10_000;
+// Whole segments on a long path have a larger target, at which playback is not live any more.
+const MAX_LIVE_LATENCY_S = 8;
 // The longest wait for an ended playlist's last frames while its successor is live.
 const MAX_PLAYOUT_MS = 2000;
 
@@ -61,6 +63,7 @@ export class HlsSource {
   #isCheckingEdge = false;
   #loading = new AbortController();
   #isPolling = false;
+  #hasBeenLive = false;
   /** The latest playlists of the video and of the selected language. @type {Record<string, LevelDetails>} */
   #playlists = {};
   #lastShiftId = '';
@@ -104,7 +107,7 @@ export class HlsSource {
   }
 
   get isBehind() {
-    return !!this.hls && this.hls.latency > this.hls.maxLatency;
+    return !!this.hls && this.hls.latency > Math.min(this.hls.maxLatency, MAX_LIVE_LATENCY_S);
   }
 
   // The element itself reports that it waits.
@@ -220,6 +223,7 @@ export class HlsSource {
     // The video element never ends if the last part is a gap, so the wait starts when the playlist ends.
     hls.on(Events.LEVEL_LOADED, (_, { details }) => {
       this.#playlists.video = details;
+      this.#hasBeenLive ||= details.live;
       if (!details.live) this.#pollForStream(hls.levels.map(({ uri }) => uri));
     });
     hls.once(Events.LEVEL_UPDATED, (_, { details }) => this.#position.restorePosition(hls, this.#video, details, this.#loading.signal));
@@ -256,6 +260,8 @@ export class HlsSource {
       const problem = response?.status === 403 ? getTokenProblem(text) : PROBLEMS_BY_STATUS[response?.status ?? 0] ?? 'reconnecting';
       // hls.js would attach its media again, and load it from the browser's cache.
       if (problem === 'stopped') this.#destroyHls();
+      // A show that was over before the viewer came would play under the notice of its end.
+      if (endedPlaylistUrls && !this.#hasBeenLive && !this.#position.hasPlayed(this.#playlists.video)) this.#destroyHls();
       this.#listener.onProblem(endedPlaylistUrls && (response?.ok || problem === 'offline') ? 'ended' : problem);
       if (!this.#video.src) this.hls?.stopLoad();
       await new Promise((resolve) => setTimeout(resolve, getRetryDelayMs(attempt, RETRY_DELAY_MS)));

@@ -1,9 +1,9 @@
 // The page at an edge's root.
 
-import { TracksplitPlayer } from './tracksplit_player.js';
+import { DELAYS, TracksplitPlayer } from './tracksplit_player.js';
 
 /**
- * @import { Language, Mark } from './source.js'
+ * @import { Language, Mark, Problem } from './source.js'
  * @typedef {{language?: string, showsCaptions?: boolean, isMuted?: boolean, volume?: number}} Preferences
  */
 
@@ -32,6 +32,7 @@ const PROBLEM_TEXTS = {
   'token-invalid': 'This link is not valid for this channel. Check that you copied all of it, or ask for a new one.',
 };
 const STATE_TEXTS = { ...PLAYBACK_TEXTS, ...PROBLEM_TEXTS };
+const NOTICE_DURATION_MS = 10_000;
 const PREFERENCES_KEY = 'tracksplit-player';
 
 const video = getElement('video', HTMLVideoElement);
@@ -105,18 +106,21 @@ function startPlayer(channel) {
     token,
     language,
     showsCaptions: preferences.showsCaptions,
-    delay: parameters.get('delay') === 'lowest' ? 'lowest' : 'default',
+    delay: DELAYS.find((name) => name === parameters.get('delay')),
     isAdaptive: parameters.get('rendition') !== 'best',
     transport: parameters.get('transport') === 'hls' ? 'hls' : 'frames',
   });
   /** @type {Language[] | null} */
   let listedLanguages = null;
+  let notice = { text: '', endTime: 0 };
+  let previousLanguage = preferences.language;
 
   function renderPage() {
     setText(statusLabel, STATE_TEXTS[player.state]);
     statusLabel.classList.toggle('problem', player.state in PROBLEM_TEXTS);
     document.body.classList.toggle('watching', player.state in PLAYBACK_TEXTS || player.state === 'reconnecting');
-    setText(fallbackLabel, player.marks.map(formatMark).filter(Boolean).join(', '));
+    const marksText = player.marks.map(formatMark).filter(Boolean).join(', ');
+    setText(fallbackLabel, performance.now() < notice.endTime ? notice.text : marksText);
     if (listedLanguages !== player.languages) {
       listedLanguages = player.languages;
       languageSelect.replaceChildren(...listedLanguages.map((item) => new Option(formatLanguageOption(item), item.name)));
@@ -132,7 +136,13 @@ function startPlayer(channel) {
     if (player.showsCaptions !== preferences.showsCaptions) savePreferences({ showsCaptions: player.showsCaptions });
     renderPage();
   });
+  player.addEventListener('languagerefused', (event) => {
+    const { detail: problem } = /** @type {CustomEvent<Problem>} */ (event);
+    notice = { text: `The language cannot be changed. ${PROBLEM_TEXTS[problem]}`, endTime: performance.now() + NOTICE_DURATION_MS };
+    savePreferences({ language: previousLanguage });
+  });
   languageSelect.addEventListener('change', () => {
+    previousLanguage = preferences.language;
     savePreferences({ language: languageSelect.value });
     player.language = languageSelect.value;
     parameters.delete('language');
@@ -141,6 +151,9 @@ function startPlayer(channel) {
   captionsCheckbox.addEventListener('change', () => { player.showsCaptions = captionsCheckbox.checked; });
   soundButton.addEventListener('click', () => { video.muted = false; });
   liveButton.addEventListener('click', () => player.playLive());
+  video.addEventListener('resize', () => {
+    if (video.videoWidth) video.style.setProperty('--height-ratio', String(video.videoHeight / video.videoWidth));
+  });
   video.addEventListener('volumechange', () => {
     // Before playback, it is the browser's autoplay policy that mutes.
     if (video.readyState > 0) savePreferences({ isMuted: video.muted, volume: video.volume });
@@ -155,4 +168,6 @@ if (channel) {
   channelInput.value = channel;
   document.title = `${channel} – Tracksplit`;
   Object.assign(window, { player: startPlayer(channel) });
+} else {
+  setText(statusLabel, 'Enter a channel name.');
 }

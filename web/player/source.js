@@ -12,7 +12,7 @@
  * @property {boolean} showsCaptions
  * @property {string | null} [token]
  * @property {string} [language]
- * @property {'default' | 'lowest'} [delay]
+ * @property {'smooth' | 'default' | 'lowest'} [delay]
  * @property {'frames' | 'hls'} [transport]
  * @property {boolean} [isProxied]
  * @property {boolean} [isAdaptive]
@@ -21,6 +21,7 @@
  * @property {() => void} onAttach The element has new media, which needs `play()`.
  * @property {(problem: Problem | null) => void} onProblem
  * @property {() => void} onChange
+ * @property {(problem: Problem) => void} onLanguageRefused The stream continues in its language.
  * @property {() => void} onRestart Only a new source can continue.
  *
  * @typedef {object} Source

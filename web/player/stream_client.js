@@ -20,7 +20,7 @@ import { getTokenProblem, RETRY_DELAY_MS } from './source.js';
  *
  * @typedef {object} StreamListener
  * @property {(isSkip: boolean) => void} onDiscontinuity The next bundle is of a new incarnation, or bundles are skipped.
- * @property {(language: string) => void} onLanguageKept The stream continues in `language`, because a switch was refused.
+ * @property {(language: string, problem: Problem) => void} onLanguageKept The stream continues in `language`, because a switch was refused.
  * @property {(description: ChannelDescription) => void} onDescription
  * @property {() => void} onBlocked No WebSocket has ever opened, even at an edge that answers over HTTP.
  * @property {(bundle: Bundle) => void} onBundle
@@ -359,7 +359,7 @@ export class StreamClient {
       // An edge checks the expiry only at a request, so an accepted connection outlives its token.
       if (this.#current) {
         this.#language = this.#current.language;
-        return this.#listener.onLanguageKept(this.#language);
+        return this.#listener.onLanguageKept(this.#language, getTokenProblem(text));
       }
       const problem = getTokenProblem(text);
       if (problem === 'token-early') return this.#waitForStream(problem);

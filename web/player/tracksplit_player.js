@@ -13,10 +13,14 @@ import { watchForStop } from './stop_watcher.js';
  * @typedef {'connecting' | 'live' | 'buffering' | 'paused'} PlaybackState
  */
 
+export const DELAYS = /** @type {const} */ (['smooth', 'default', 'lowest']);
 /** @type {(Problem | null)[]} */
 const FINAL_PROBLEMS = ['token-missing', 'token-invalid', 'token-expired', 'token-revoked'];
 
-/** Fires "change" when `state`, `languages`, `language`, `showsCaptions` or `marks` may have changed. */
+/**
+ * Fires "change" when `state`, `languages`, `language`, `showsCaptions` or `marks` may have changed, and
+ * "languagerefused", whose `detail` is a Problem, when its token does not allow a change of language.
+ */
 export class TracksplitPlayer extends EventTarget {
   /** @type {Language[]} */
   languages = [];
@@ -43,7 +47,7 @@ export class TracksplitPlayer extends EventTarget {
   constructor(video, { origin = new URL('.', import.meta.url), showsCaptions = true, delay = 'default', ...options }) {
     super();
     if (!options.channel) throw new TypeError('the option channel is missing');
-    if (!['default', 'lowest'].includes(delay)) throw new TypeError(`delay=${delay} is invalid: expected default or lowest`);
+    if (!DELAYS.includes(delay)) throw new TypeError(`delay=${delay} is invalid: expected one of ${DELAYS.join(', ')}`);
     this.#video = video;
     this.#settings = { ...options, origin, showsCaptions, delay };
     this.#edges = new EdgeList(this.#settings);
@@ -115,6 +119,7 @@ export class TracksplitPlayer extends EventTarget {
       onAttach: () => this.#startPlayback(),
       onProblem: (problem) => this.#handleProblem(problem),
       onChange: () => this.#reportChange(),
+      onLanguageRefused: (detail) => this.dispatchEvent(new CustomEvent('languagerefused', { detail })),
       onRestart: () => this.playLive(),
     };
     this.#source = MediaSourceClass && this.#settings.transport !== 'hls'
