@@ -30,3 +30,15 @@ Old cursors first had a design of one subscription per viewer. Shared ranges of 
 when an edge dies, thousands of viewers arrive with nearly the same cursor.
 
 A dead root still cost its viewers two timeouts in a row. [The scaling journal](scaling.md#silent-edges) has the fixes and their gains.
+
+## Flash crowds, and a gap without a fault
+
+Every first request went to the channel's root, so 100,000 joins in 5 s would have needed 20,000 handshakes a second on one edge, and up to four for each viewer. Each edge now has
+a share of 400 redirects a second, and then serves the channel itself. In the simulator, 2,000 viewers that join 106 edges within 0.1 s cause fewer than 500 requests at any of them.
+
+A run of 600 nodes had a gap of 1,435 ms in a popular channel while its audience joined. Its records do not show the cause, but two were found that can produce it:
+
+- The root kept the first 2,000 viewers. For that run's top channel these would be 690, or 1.7 Gbit/s through one machine. It now passes them on from 250 Mbit/s. A lower
+  limit would put most viewers of such a channel two relays deep.
+- A feed left a working source as soon as its link to a new parent was up. A parent without the channel first loads a group of pictures. With a read of 1 s, the simulated gap was
+  1,014 ms. With a probing subscription beside the working one, it is under 50 ms.

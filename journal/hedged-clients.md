@@ -33,3 +33,13 @@ for a new feed's join point before it read at its own cursor.
 
 False alarms, with 2,400 viewers for 26 s and two edge faults: 1,499 resumptions at a load average of 22, nearly all at the
 faults; 4,699 at 45, when event loops ran 20 to 60 ms late. Each costs a connection and no gap.
+
+## The retry storm
+
+A viewer closed an unanswered connection after 400 ms, and opened the next. Once an edge's queue of handshakes was longer than that, it served only clients that had left. On separate
+machines, the same timeout sent a few viewers of a silent edge back to it, and made their gap 1,007 ms where the others had up to 565.
+
+A viewer now closes a connection only when another has won, or after 2 s without progress, and its hedges follow the retry policy. 600 simulated viewers of two edges that need 5 ms for each
+connection, closed or not, are all served in the least possible 1.5 s. A second connection to the same address waits for 250 ms more, and exists for load balancers.
+
+Publishers still leave after 400 ms, or 560 within a TLS handshake. Each of their requests fences the earlier ones, and an ingest has few of them.

@@ -120,3 +120,23 @@ A page that keeps the best rendition opened no hedge in 15 s on a full link, in 
 Three players of one language did not stall, probably because Chromium shares equal requests. Four of different languages stalled 3 to 9
 times per 8 s. Plain polls instead of blocking reloads still stalled. Polling until the playlist has changed, and only then sending
 the blocking request, gave no stall.
+
+## A default buffer of 180 ms
+
+The target became 330 ms from capture to picture, with freezes of at most 150 ms. One run each in Chromium, over TLS, on a machine with at most 1% idle time:
+
+| Buffer of 180 ms | Delay, ms | Freeze at a pause; a kill, ms |
+| --- | --- | --- |
+| Edge | 300 to 323 | 50; 36 to 50 |
+| Merger | 317 to 375 | 50 to 67; 40 |
+| Audio processor | 301 to 416 | 33 to 50; 34 to 50 |
+| Video processor with a duplicate | 400 to 451 | 119; 130 |
+| Video processor without one | 541 to 606 | **333; 383** |
+| Coordinator, which no frame passes | 305 to 317, and once 599 | 37 to 50; 59, and once 333, which was not traced |
+
+The delays are those of the 3 s after the fault; a freeze adds its length until the faster rate has removed it. With 350 ms the delay was 477 to 488 ms, and the freeze without a duplicate 117 to 267.
+
+No buffer within the target hides a cold video failover, whose [gap](video-failover.md#real-h264) is 170 to 560 ms. Popular channels have a duplicate, and such a failure is rare, so the lower delay is the default, and
+`delay: 'smooth'` is the former one. The player cannot choose by itself, because edges do not know which channels have a duplicate.
+
+Audio holds each bundle for three packets, or 64 ms: one for AAC's overlap, one that FFmpeg's encoder keeps, and one for the noise suppressor's window. That was not changed.
