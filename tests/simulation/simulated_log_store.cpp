@@ -1,12 +1,29 @@
 #include "simulation/simulated_log_store.h"
 
 #include "base/core/check.h"
+#include "base/core/checksum.h"
 
 namespace tracksplit {
 namespace {
 
 /// As in BatchWriter.
 constexpr Duration bandwidth_shortage_duration = 1s;
+
+/// Like decode_entries, but equal entries on different disks share one copy, and none keeps the network
+/// buffer alive in which it has arrived.
+std::vector<LogEntry> decode_shared_entries(const EncodedEntries& encoded) {
+  constexpr size_t min_shared_size = 512;
+  static std::vector<Bytes> recent_entries(16'384);
+  std::vector<LogEntry> entries = decode_entries(encoded);
+  if (encoded.bytes.size() < min_shared_size) return entries;
+  for (LogEntry& entry : entries) {
+    const Bytes bytes = encode_to_bytes(entry);
+    Bytes& shared = recent_entries[compute_checksum(bytes) % recent_entries.size()];
+    if (shared.as_text() != bytes.as_text()) shared = Bytes::copy_from(bytes.as_text());
+    entry = decode<LogEntry>(shared);
+  }
+  return entries;
+}
 
 }  // namespace
 
@@ -86,7 +103,8 @@ WriteTicket SimulatedLogStore::write_state(ChannelId channel, const ReplicaState
 
 WriteTicket SimulatedLogStore::append(ChannelId channel, LogIndex first_index,
                                       const EncodedEntries& entries) {
-  return enqueue_write({.channel = channel, .first_index = first_index, .entries = decode_entries(entries)});
+  return enqueue_write(
+      {.channel = channel, .first_index = first_index, .entries = decode_shared_entries(entries)});
 }
 
 WriteTicket SimulatedLogStore::write_history(ChannelId channel, LogIndex first_index,
@@ -95,7 +113,7 @@ WriteTicket SimulatedLogStore::write_history(ChannelId channel, LogIndex first_i
                         .channel = channel,
                         .state = state,
                         .first_index = first_index,
-                        .entries = decode_entries(entries)});
+                        .entries = decode_shared_entries(entries)});
 }
 
 WriteTicket SimulatedLogStore::rewrite_entries(ChannelId channel, LogIndex first_index,
@@ -103,7 +121,7 @@ WriteTicket SimulatedLogStore::rewrite_entries(ChannelId channel, LogIndex first
   return enqueue_write({.kind = Write::Kind::rewrite,
                         .channel = channel,
                         .first_index = first_index,
-                        .entries = decode_entries(entries)});
+                        .entries = decode_shared_entries(entries)});
 }
 
 std::vector<LogRange> SimulatedLogStore::take_damaged_ranges(ChannelId channel) {

@@ -190,6 +190,10 @@ void validate_fault(const ConfigTable& table, ScenarioFault& fault) {
   if (fault.disk_bandwidth && (fault.action != FaultAction::starve || fault.role != Role::merger)) {
     table.reject_key("disk_mib_s", "applies only to action starve with role merger");
   }
+  if ((fault.network_bandwidth || fault.packet_rate) && fault.action != FaultAction::starve) {
+    table.reject_key(fault.network_bandwidth ? "network_mbit_s" : "network_packets_s",
+                     "applies only to action starve");
+  }
   if (fault.action == FaultAction::slow && fault.role && fault.role != Role::merger &&
       !get_processor_pool(fault.role)) {
     table.reject_key("role", "must be a processor or merger for action slow");
@@ -217,11 +221,11 @@ ScenarioFault read_fault(const ConfigTable& table, const Scenario& scenario) {
   table.read("restart", fault.is_restart);
   table.read("one_way", fault.is_one_way);
   read_mebibytes(table, "free_mib", fault.free_size, 0);
-  if (has_key(table, "disk_mib_s")) {
-    read_mebibytes(table, "disk_mib_s", fault.disk_bandwidth.emplace(), 1);
-  } else {
-    fault.core_count = 0.1;
-  }
+  if (has_key(table, "disk_mib_s")) read_mebibytes(table, "disk_mib_s", fault.disk_bandwidth.emplace(), 1);
+  if (double rate = 0; table.read("network_mbit_s", rate, 0.01, 1e6))
+    fault.network_bandwidth = static_cast<uint64_t>(rate * 1e6 / 8);
+  read_optional(table, "network_packets_s", fault.packet_rate, 10, 1'000'000'000);
+  if (!fault.disk_bandwidth && !fault.network_bandwidth && !fault.packet_rate) fault.core_count = 0.1;
   read_optional(table, "cores", fault.core_count, 0.001, 1024.0);
   // An unknown key is reported first: if it is a misspelling, it is also the cause of the missing key.
   table.reject_unknown_keys();

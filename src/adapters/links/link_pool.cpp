@@ -4,9 +4,13 @@
 #include <spdlog/spdlog.h>
 
 #include <bitset>
+#include <deque>
 #include <map>
 
+#include "adapters/links/congestion_meter.h"
+#include "adapters/links/lateness_meter.h"
 #include "base/core/frame_samples.h"
+#include "base/core/hash.h"
 #include "base/core/retry_policy.h"
 #include "base/net/frame_splitter.h"
 #include "protocol/client/client_messages.h"
@@ -20,6 +24,10 @@ constexpr Duration echo_interval = default_timing.get_operation_timeout();
 /// A lost packet that no later one follows then costs no more than one that a heartbeat follows. A value
 /// below TCP's acknowledgement delay of 40 ms adds a fifth more packets (journal/packet-loss.md).
 constexpr Duration min_retransmission_timeout = default_timing.heartbeat_interval;
+/// With fewer, a node cannot tell its own network from theirs.
+constexpr size_t min_probed_peer_count = 3;
+/// With each echo, so that the round trip of a longer route stops counting as congestion.
+constexpr Duration min_round_trip_increase = 1ms;
 constexpr size_t max_handshake_body_size = 4096;
 constexpr size_t max_unidentified_connection_count = 4096;
 /// Each peer opens one or two.
@@ -40,6 +48,7 @@ struct ManagedLink final : Link {
   using Link::permissions_;
   using Link::round_trip_time_;
   using Link::runtime_;
+  using Link::shared_jitter_;
   using Link::urgent_connection_;
 
   NodeId dialed_peer = NodeId::none;
@@ -53,6 +62,9 @@ struct ManagedLink final : Link {
   /// Added to the heartbeat interval and the silence timeouts; see LinkIdleness.
   Duration idle_allowance{};
   Instant next_echo_time;
+  Duration min_round_trip_time = Duration::max();
+  /// The unanswered probes of the CongestionMeter: the send time in the echo, and the probe's number.
+  std::deque<std::pair<Instant, uint64_t>> congestion_probes;
   /// Which of the latest round trips were late.
   std::bitset<16> late_echoes;
   Instant last_receive_time;
@@ -152,6 +164,7 @@ class LinkPool::Impl {
     return shares.size() < 3 ? 0 : shares[(shares.size() - 1) / 2];
   }
 
+  Duration get_network_delay() const { return network_delay_; }
   const Timing& get_timing() const { return timing_; }
 
   Link* find(LinkId id) const {
@@ -267,6 +280,8 @@ class LinkPool::Impl {
     link.is_identified = link.is_up_ = link.is_silent_to_peer_ = link.is_suspected_by_peer_ =
         link.is_peer_lagging = false;
     link.idle_allowance = 0us;
+    link.min_round_trip_time = Duration::max();
+    link.congestion_probes.clear();
   }
 
   void handle_frame(ManagedLink& link, const Frame& frame) {
@@ -302,9 +317,12 @@ class LinkPool::Impl {
 
   void record_arrival(ManagedLink& link, Instant arrival_time) {
     const Duration gap = arrival_time - std::exchange(link.silence_start, arrival_time) - link.idle_allowance;
-    if (gap > timing_.heartbeat_interval)
-      link.jitter_.add_sample(arrival_time,
-                              std::min(gap, timing_.silence_timeout) - timing_.heartbeat_interval);
+    if (gap > timing_.heartbeat_interval) {
+      const Duration lateness = std::min(gap, timing_.silence_timeout) - timing_.heartbeat_interval;
+      link.jitter_.add_sample(arrival_time, lateness);
+      if (link.get_peer_role() != Role::coordinator)
+        lateness_meter_.add_sample(link.get_peer(), arrival_time, lateness);
+    }
     if (!link.is_up_) {
       end_silence(link);
     } else if (link.is_suspected_) {
@@ -328,8 +346,14 @@ class LinkPool::Impl {
 
   void handle_echo(ManagedLink& link, const Echo& echo) {
     if (!echo.is_reply) return link.send(Echo{.is_reply = true, .send_time = echo.send_time});
+    if (!link.congestion_probes.empty() && link.congestion_probes.front().first == Instant(echo.send_time)) {
+      congestion_.add_reply(link.congestion_probes.front().second, runtime_.get_observed_time());
+      return link.congestion_probes.pop_front();
+    }
     link.probe_time.reset();
     const Duration sample = runtime_.now() - std::clamp(Instant(echo.send_time), Instant(), runtime_.now());
+    link.min_round_trip_time =
+        std::min(sample - min_round_trip_increase, link.min_round_trip_time) + min_round_trip_increase;
     // Queueing only adds to a sample, so the estimate falls at once and rises gradually.
     const Duration limit = link.round_trip_time_ == 0us ? timing_.silence_timeout : 2 * link.round_trip_time_;
     link.round_trip_time_ = std::min(sample, limit);
@@ -447,8 +471,10 @@ class LinkPool::Impl {
     // Handlers may add and remove links; removed ones stay allocated until the next check.
     checked_links_.clear();
     for (const auto& [id, link] : links_) checked_links_.push_back(link.get());
+    measure_congestion(now, observed_time);
     Duration delay = timing_.heartbeat_interval;
     for (ManagedLink* link : checked_links_) {
+      link->shared_jitter_ = std::max(get_congestion_jitter(), common_lateness_);
       if (is_fence_check_due && link->is_identified && is_fenced(link->get_peer())) {
         fail_link(*link, "the peer was declared lost");
       } else if (link->connection_ != nullptr) {
@@ -461,6 +487,33 @@ class LinkPool::Impl {
     }
     last_check_observed_time_ = observed_time;
     if (!links_.empty()) schedule_check(std::max(delay, min_check_interval));
+  }
+
+  /// A queue that has grown to some length can grow as much again between two messages.
+  Duration get_congestion_jitter() const { return 2 * network_delay_; }
+
+  /// Updates the network delay, and sends the next probe.
+  void measure_congestion(Instant now, Instant observed_time) {
+    if (now < next_congestion_probe_time_) return;
+    next_congestion_probe_time_ = now + timing_.get_min_jitter();
+    common_lateness_ = lateness_meter_.compute_lateness(observed_time);
+    std::vector<ManagedLink*> links;
+    // Control links are few and slow at a node, and too many at a coordinator.
+    std::ranges::copy_if(checked_links_, std::back_inserter(links), [](const ManagedLink* link) {
+      return link->is_up_ && link->min_round_trip_time != Duration::max() && link->idle_allowance == 0us &&
+             link->get_peer_role() != Role::coordinator;
+    });
+    if (links.size() < min_probed_peer_count) {
+      congestion_ = {};
+      network_delay_ = 0us;
+      return;
+    }
+    network_delay_ = congestion_.compute_delay(observed_time);
+    // Links that opened together often share a zone or a role, and then fail together.
+    ManagedLink& link =
+        *links[combine_keys(to_integer(self_.node), congestion_.get_probe_count()) % links.size()];
+    link.congestion_probes.emplace_back(now, congestion_.add_probe(observed_time + link.min_round_trip_time));
+    link.send(Echo{.send_time = now.time_since_epoch()});
   }
 
   /// Returns the time until the next heartbeat is due.
@@ -514,9 +567,9 @@ class LinkPool::Impl {
     if (silence < timing_.get_suspicion_timeout()) return timing_.get_suspicion_timeout() - silence;
     // The timeout grows with the event loop's lag. Handling a false alarm takes CPU time, which on a busy
     // node delays more input and causes further false alarms.
-    const Duration jitter = std::max(link.jitter_.get_jitter(observed_time),
-                                     16 * runtime_.get_lag() - timing_.heartbeat_interval);
-    const Duration suspicion_timeout = timing_.get_suspicion_timeout(jitter);
+    const Duration jitter = std::max({link.jitter_.get_jitter(observed_time), get_congestion_jitter(),
+                                      16 * runtime_.get_lag() - timing_.heartbeat_interval});
+    const Duration suspicion_timeout = timing_.get_suspicion_timeout(std::max(jitter, common_lateness_));
     if (silence < suspicion_timeout) return suspicion_timeout - silence;
     if (link.is_up_ && !link.is_suspected_) set_suspected(link, true);
     const Duration failure_timeout = timing_.get_failure_timeout(jitter);
@@ -563,6 +616,11 @@ class LinkPool::Impl {
 
   std::unique_ptr<Timer> check_timer_;
   Instant next_check_time_;
+  CongestionMeter congestion_;
+  Duration network_delay_{};
+  LatenessMeter lateness_meter_;
+  Duration common_lateness_{};
+  Instant next_congestion_probe_time_;
   Instant next_fence_check_time_;
   Instant next_refusal_report_time_;
   Instant last_check_observed_time_;
@@ -588,6 +646,8 @@ void LinkPool::set_peer_lagging(Link& link, bool is_lagging) {
 Duration LinkPool::probe_link(Link& link) { return impl_->probe_link(static_cast<ManagedLink&>(link)); }
 
 float LinkPool::compute_late_echo_share() const { return impl_->compute_late_echo_share(); }
+
+Duration LinkPool::get_network_delay() const { return impl_->get_network_delay(); }
 
 const Timing& LinkPool::get_timing() const { return impl_->get_timing(); }
 

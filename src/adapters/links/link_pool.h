@@ -30,8 +30,10 @@ class Link {
   bool is_responsive() const { return is_up_both_ways() && !is_suspected_ && !is_suspected_by_peer_; }
   /// The recent round trip without queueing; zero before the first measurement.
   Duration get_round_trip_time() const { return round_trip_time_; }
-  /// The peer's recent lateness, for the timeouts of Timing.
-  Duration get_jitter() const { return jitter_.get_jitter(runtime_->get_observed_time()); }
+  /// The peer's recent lateness, or that of most peers if it is greater, for the timeouts of Timing.
+  Duration get_jitter() const {
+    return std::max(jitter_.get_jitter(runtime_->get_observed_time()), shared_jitter_);
+  }
 
   /// Dropped if the link has no connection, or if the handshake fails. Queued in order while the peer is
   /// merely silent.
@@ -70,6 +72,7 @@ class Link {
   std::unique_ptr<Connection> urgent_connection_;
   Duration round_trip_time_{};
   JitterEstimator jitter_;
+  Duration shared_jitter_{};
 };
 
 enum class LinkLoss : uint8_t {
@@ -118,6 +121,8 @@ class LinkPool {
   /// Returns the share of recent round trips that took much longer than usual, on the median link. It thus
   /// shows this node's own machine and network, and not those of a few peers.
   float compute_late_echo_share() const;
+  /// The node's signal of congestion; see CongestionMeter. Zero while it has fewer than three peers.
+  Duration get_network_delay() const;
   /// Closes and destroys a link without a callback.
   void close_link(LinkId id);
 

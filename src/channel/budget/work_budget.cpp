@@ -18,18 +18,50 @@ constexpr Duration max_fetch_time = default_timing.silence_timeout;
 /// A refused channel asks again within this time.
 constexpr Duration contention_time = default_timing.get_retry_delay();
 
+/// A network that was congested is likely to be near its limit still, and no move relieves it. The reserved
+/// share of moves is one in this time.
+constexpr Duration congestion_hold_time = default_timing.close_timeout;
+/// Each head has one chunk under way, so this bounds what they add to the send queue, however many peers need
+/// one.
+constexpr int64_t max_sent_head_count = 4;
+
+/// Above this delay of the network, `work` gets only its reserved share. The more urgent work yields later.
+Duration get_max_network_delay(OptionalWork work) {
+  constexpr Duration step = default_timing.get_min_jitter() / 2;
+  switch (work) {
+    case OptionalWork::head_chunk:
+      // Its sender has already limited it to one head at a time.
+      return Duration::max();
+    case OptionalWork::hedge:
+    case OptionalWork::replay_chunk:
+      return 2 * step;
+    case OptionalWork::sent_history_chunk:
+    case OptionalWork::fetched_history_chunk:
+    case OptionalWork::move:
+      break;
+  }
+  return step;
+}
+
 }  // namespace
 
 void WorkBudget::update_load(Instant now, const LiveLoad& load) {
   now_ = now;
   load_ = load;
-  if (is_loop_busy(get_loop_pressure()) || load.disk_delay > 0us) window_ = 1;
+  if (load.network_delay > get_max_network_delay(OptionalWork::move))
+    congestion_end_time_ = now + congestion_hold_time;
+  if (is_loop_busy(get_loop_pressure()) || load.disk_delay > 0us ||
+      load.network_delay > get_max_network_delay(OptionalWork::fetched_history_chunk))
+    window_ = 1;
 }
 
 Duration WorkBudget::get_start_interval(OptionalWork work) const {
   using enum OptionalWork;
+  if (work == move && now_ < congestion_end_time_) return congestion_hold_time;
   const bool uses_disk = work != hedge && work != move;
-  const Duration delay = std::max(load_.loop_delay, uses_disk ? load_.disk_delay : 0us);
+  const Duration delay =
+      std::max({load_.loop_delay, uses_disk ? load_.disk_delay : 0us,
+                load_.network_delay > get_max_network_delay(work) ? load_.network_delay : 0us});
   if (delay > 0us && (work == sent_history_chunk || work == fetched_history_chunk)) return history_interval;
   return std::min(pause_per_delay * delay, max_pause);
 }
@@ -52,6 +84,18 @@ bool WorkBudget::try_acknowledge_head(ChannelId channel) {
   if (!try_start(OptionalWork::head_chunk)) return false;
   head_channel_ = channel;
   return true;
+}
+
+std::shared_ptr<Instant> WorkBudget::try_send_head() {
+  std::erase_if(sent_heads_, [](const auto& head) { return head.expired(); });
+  // A head that waits for a slow follower takes no bandwidth.
+  const auto is_active = [this](const auto& head) { return now_ - *head.lock() <= 2 * max_fetch_time; };
+  const int64_t max_count =
+      load_.network_delay > get_max_network_delay(OptionalWork::sent_history_chunk) ? 1 : max_sent_head_count;
+  if (std::ranges::count_if(sent_heads_, is_active) >= max_count) return nullptr;
+  const auto head = std::make_shared<Instant>(now_);
+  sent_heads_.push_back(head);
+  return head;
 }
 
 std::shared_ptr<void> WorkBudget::try_fetch_chunk(bool is_needed) {

@@ -15,6 +15,8 @@ struct LiveLoad {
   /// How long they wait for the CPU and for the disk. Zero while they wait no longer than usual.
   Duration loop_delay{};
   Duration disk_delay{};
+  /// LinkPool::get_network_delay().
+  Duration network_delay{};
 };
 
 /// Work that no live unit depends on. The failover from a failed processor and the catch-up of a replica that
@@ -49,6 +51,9 @@ class WorkBudget {
   /// Returns whether this node may acknowledge a chunk of the head of the log of `channel`, upon which its
   /// leader sends the next.
   bool try_acknowledge_head(ChannelId channel);
+  /// Returns null if this node may not start to send the head of a further log. Hold the pointer until the
+  /// follower has caught up, and set it to the time of each chunk.
+  std::shared_ptr<Instant> try_send_head();
   /// Returns null if this node may not fetch a chunk of history now. Hold the pointer until the chunk is
   /// synced. History that `is_needed` for a second copy goes first.
   std::shared_ptr<void> try_fetch_chunk(bool is_needed);
@@ -65,8 +70,11 @@ class WorkBudget {
   ChannelId head_channel_ = ChannelId::none;
   /// The start time of each fetch in progress.
   std::vector<std::weak_ptr<Instant>> fetches_;
+  /// The time of the latest chunk of each head that is being sent.
+  std::vector<std::weak_ptr<Instant>> sent_heads_;
   /// How many may be in progress. It grows by one with each round of fetches that delays nothing.
   float window_ = 1;
+  Instant congestion_end_time_;
   Instant contention_end_time_;
   Instant needed_contention_end_time_;
 };

@@ -81,7 +81,7 @@ void Replicator::rewind_follower(Follower& follower, Mode mode, LogIndex next_in
   follower.next_index = std::max(next_index, log_.get_base_index() + 1);
   follower.is_reading = false;
   follower.awaited_index = follower.last_chunk_index = LogIndex{};
-  if (mode == Mode::probing) follower.catch_up_slot = nullptr;
+  if (mode == Mode::probing) follower.catch_up_slot = follower.head_chunk_time = nullptr;
 }
 
 void Replicator::restart_follower(NodeId peer) {
@@ -134,17 +134,22 @@ void Replicator::continue_catch_up(Follower& follower) {
   if (log_.is_cached(follower.next_index) &&
       follower.next_index + max_streaming_lag > log_.get_last_index()) {
     follower.mode = Mode::streaming;
-    follower.catch_up_slot = nullptr;
+    follower.catch_up_slot = follower.head_chunk_time = nullptr;
     return stream_entries(follower);
   }
   const Transfer transfer = is_needed_for_commit(follower.node) ? Transfer::needed_head : Transfer::head;
   if (std::exchange(follower.transfer, transfer) != transfer || follower.catch_up_slot == nullptr) {
     follower.catch_up_slot = environment_.transfer_slots.acquire_slot(follower.node, transfer);
     if (follower.catch_up_slot == nullptr) return;
+    follower.head_chunk_time =
+        transfer == Transfer::head ? environment_.work_budget.try_send_head() : nullptr;
+    if (transfer == Transfer::head && follower.head_chunk_time == nullptr)
+      return follower.catch_up_slot.reset();
     follower.next_index = std::max(follower.next_index, log_.find_head_base() + 1);
   }
 
   environment_.extend_head_copy();
+  if (follower.head_chunk_time != nullptr) *follower.head_chunk_time = environment_.now;
   follower.is_reading = true;
   environment_.effects.reads.push_back(
       {LogRead::Purpose::catch_up, follower.node, make_read_token(follower), follower.next_index,

@@ -63,6 +63,8 @@ class Replicator {
     bool is_reading = false;
     Instant last_send_time;
     std::shared_ptr<void> catch_up_slot;
+    /// See WorkBudget::try_send_head.
+    std::shared_ptr<Instant> head_chunk_time;
     Transfer transfer = Transfer::head;
     /// The next chunk is read once this index is synced, and the one after it once last_chunk_index is.
     LogIndex awaited_index{};

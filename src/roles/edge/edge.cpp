@@ -200,7 +200,8 @@ class Edge::Impl {
     const float share = static_cast<float>(viewer_count) / static_cast<float>(options_.max_viewer_count);
     return {.item_count = viewer_count,
             .pressure = std::max(share, runtime_.get_utilization()),
-            .late_echo_share = links_.compute_late_echo_share()};
+            .late_echo_share = links_.compute_late_echo_share(),
+            .network_delay = links_.get_network_delay()};
   }
 
   void advise_group(uint64_t group) {

@@ -237,6 +237,7 @@ class Ingest::Impl {
     }
     load.has_cutoff = overload_.get_cutoff(context_.directory.get_self_id()) != no_cutoff;
     load.late_echo_share = links_.compute_late_echo_share();
+    load.network_delay = links_.get_network_delay();
     return load;
   }
 

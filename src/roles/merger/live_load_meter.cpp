@@ -10,7 +10,8 @@ void LiveLoadMeter::record_write(Instant now, WriteTicket ticket) {
   unsynced_writes_.back().ticket = last_ticket_ = ticket;
 }
 
-LiveLoad LiveLoadMeter::measure_load(const Runtime& runtime, WriteTicket synced_ticket) {
+LiveLoad LiveLoadMeter::measure_load(const Runtime& runtime, WriteTicket synced_ticket,
+                                     Duration network_delay) {
   const Instant now = runtime.get_observed_time();
   if (now >= period_end_time_) {
     min_latencies_ = {max_base_latency, min_latencies_[0]};
@@ -25,7 +26,8 @@ LiveLoad LiveLoadMeter::measure_load(const Runtime& runtime, WriteTicket synced_
   const Duration lag = runtime.get_lag();
   return {.loop_utilization = runtime.get_utilization(),
           .loop_delay = lag > max_queueing_delay / 2 ? lag : 0us,
-          .disk_delay = write_age > max_write_age ? write_age : 0us};
+          .disk_delay = write_age > max_write_age ? write_age : 0us,
+          .network_delay = network_delay};
 }
 
 }  // namespace tracksplit

@@ -8,13 +8,13 @@
 
 namespace tracksplit {
 
-/// Tells how long a merger's live units wait, from the lag of its loop and the age of its oldest unsynced
-/// write.
+/// Tells how long a merger's live units wait, from the lag of its loop, the age of its oldest unsynced
+/// write, and the delay of its network.
 class LiveLoadMeter {
  public:
   /// The writes up to `ticket` were submitted no later than `now`, in observed time.
   void record_write(Instant now, WriteTicket ticket);
-  LiveLoad measure_load(const Runtime& runtime, WriteTicket synced_ticket);
+  LiveLoad measure_load(const Runtime& runtime, WriteTicket synced_ticket, Duration network_delay = {});
 
  private:
   /// A disk whose best writes take longer has a standing queue or a defect, and no spare capacity.

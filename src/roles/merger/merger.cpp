@@ -428,7 +428,8 @@ class Merger::Impl {
             .late_echo_share = links_.compute_late_echo_share(),
             .has_cutoff = lag_announcer_.has_cutoff(),
             .unreachable_mergers = peers_.list_unreachable_peers(),
-            .is_cut_off = replica_context_.environment.cut_off_mask != 0};
+            .is_cut_off = replica_context_.environment.cut_off_mask != 0,
+            .network_delay = links_.get_network_delay()};
   }
 
   Runtime& runtime_;

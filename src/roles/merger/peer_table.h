@@ -23,6 +23,7 @@ class PeerTable {
   void remove_accepted_link(const Link& link);
   /// Returns the running mergers that this one has tried to reach for a while, and cannot.
   std::vector<NodeId> list_unreachable_peers() const;
+  Duration get_network_delay() const { return links_.get_network_delay(); }
 
   /// Dropped unless the link is up; every replication message is repeated or superseded.
   template <class Message>

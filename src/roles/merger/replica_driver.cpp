@@ -9,8 +9,8 @@ void ReplicaDriver::update_inputs() {
       may_use_store_reserve_ ? !context_.store.has_reserve() : context_.store.is_congested();
   environment.is_low_on_space = context_.store.is_low_on_space();
   environment.work_budget.update_load(
-      environment.now,
-      context_.load_meter.measure_load(context_.runtime, context_.store.get_synced_ticket()));
+      environment.now, context_.load_meter.measure_load(context_.runtime, context_.store.get_synced_ticket(),
+                                                        context_.peers.get_network_delay()));
   log_.observe_syncs();
 }
 

@@ -422,7 +422,8 @@ class Processor::Impl {
             .pressure = std::max(runtime_.get_utilization(), work_utilization),
             .queueing_delay = runtime_.get_lag(),
             .unreserved_microcores = unreserved_load_.get_excess_microcores(),
-            .late_echo_share = links_.compute_late_echo_share()};
+            .late_echo_share = links_.compute_late_echo_share(),
+            .network_delay = links_.get_network_delay()};
   }
 
   void finish_drain() {

@@ -36,6 +36,7 @@ struct Arguments {
   std::optional<FaultProfile> profile;
   std::string scenario_path;
   uint32_t scale = 1;
+  bool has_noise = false;
   std::string report_path;
 };
 
@@ -105,7 +106,8 @@ int run_seeds(const Arguments& arguments) {
       const uint64_t seed = arguments.first_seed + started_count++;
       if (scenario) {
         jobs.insert(start_job({seed, "scenario=" + scenario->name}, [&] {
-          return summarize_report(run_simulated_scenario(*scenario, {seed, arguments.scale}));
+          return summarize_report(
+              run_simulated_scenario(*scenario, {seed, arguments.scale, arguments.has_noise}));
         }));
       } else if (const RunPlan plan = create_run_plan(seed, arguments.profile);
                  !arguments.runs_only_disk_losses || plan.faults.exceeds_durability_promise) {
@@ -155,7 +157,7 @@ int replay_scenario(const Arguments& arguments) {
   };
   const nlohmann::ordered_json report =
       run_simulated_scenario(read_simulated_scenario(arguments.scenario_path, arguments.scale),
-                             {*arguments.replayed_seed, arguments.scale, start_log});
+                             {*arguments.replayed_seed, arguments.scale, arguments.has_noise, start_log});
   if (!arguments.report_path.empty()) std::ofstream(arguments.report_path) << report.dump(2) << '\n';
   bench::print_report_summary(report, std::cout);
   return report["passed"] == true ? 0 : 1;
@@ -192,6 +194,8 @@ int main(int argument_count, char** argument_values) try {
       ->check(CLI::PositiveNumber)
       ->needs(scenario)
       ->capture_default_str();
+  app.add_flag("--noise", arguments.has_noise, "Stall the nodes at random, as busy hosts do")
+      ->needs(scenario);
   auto* replay =
       app.add_option("--replay", arguments.replayed_seed, "Run only this seed, with the logs of all nodes");
   app.add_flag("--frames", arguments.logs_frames, "Also log every message")->needs(replay);

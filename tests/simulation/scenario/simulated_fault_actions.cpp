@@ -4,10 +4,10 @@ namespace tracksplit {
 
 ProcessState SimulatedFaultActions::get_state(const SimulatedNode& node) const {
   if (node.process == nullptr) return ProcessState::stopped;
-  if (node.host.is_paused()) return ProcessState::paused;
   const auto faults = faults_.find(node.host.get_name());
-  return faults != faults_.end() && faults->second.is_draining ? ProcessState::draining
-                                                               : ProcessState::running;
+  if (faults == faults_.end()) return ProcessState::running;
+  if (NodeConditions(faults->second.conditions).is_paused) return ProcessState::paused;
+  return faults->second.is_draining ? ProcessState::draining : ProcessState::running;
 }
 
 SimulatedFaultActions::Snapshots SimulatedFaultActions::take_snapshots(const FaultSpec& spec) const {
@@ -55,6 +55,16 @@ SimulatedFaultActions::Nodes SimulatedFaultActions::end_fault(const FaultSpec& s
   }
   apply_conditions();
   return targets;
+}
+
+void SimulatedFaultActions::stall_node(SimulatedNode& node, Duration duration) {
+  NodeFaults& faults = faults_[node.host.get_name()];
+  if (node.process == nullptr || std::exchange(faults.is_stalled, true)) return;
+  node.host.pause();
+  simulation_.schedule(duration, [this, &node, &faults] {
+    faults.is_stalled = false;
+    if (get_state(node) != ProcessState::paused) node.host.resume();
+  });
 }
 
 void SimulatedFaultActions::drain_node(SimulatedNode& node) {
@@ -118,7 +128,7 @@ void SimulatedFaultActions::apply_node_conditions(SimulatedNode& node, const Nod
                                                   : std::nullopt);
   node.host.set_interface_limits(conditions.get_interface_limits());
   if (node.process == nullptr) return;
-  conditions.is_paused ? node.host.pause() : node.host.resume();
+  conditions.is_paused || faults.is_stalled ? node.host.pause() : node.host.resume();
   SimulatedProcess& process = *node.process;
   if (process.metadata_store)
     process.metadata_store->set_reachable(conditions.partition_mode == PartitionMode::none);

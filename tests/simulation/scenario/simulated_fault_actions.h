@@ -21,11 +21,14 @@ class SimulatedFaultActions {
   /// Both return the nodes that the fault has affected or added. `spec` must outlive the fault.
   Nodes start_fault(const FaultSpec& spec, Nodes targets, const Snapshots& snapshots);
   Nodes end_fault(const FaultSpec& spec, Nodes targets);
+  /// Pauses the node as a busy host would, without changing its state.
+  void stall_node(SimulatedNode& node, Duration duration);
 
  private:
   struct NodeFaults {
     std::vector<const FaultSpec*> conditions;
     bool is_draining = false;
+    bool is_stalled = false;
     /// Of the latest fill_disk.
     uint64_t filled_capacity = 0;
   };

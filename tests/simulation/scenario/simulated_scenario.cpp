@@ -62,6 +62,7 @@ nlohmann::ordered_json run_simulated_scenario(bench::Scenario scenario,
       [&](const bench::RunPlan& run_plan, bench::RunKind) {
         auto testbed = std::make_unique<SimulatedTestbed>(run_plan.scenario, options.seed, options.scale);
         current_testbed = testbed.get();
+        if (options.has_noise) testbed->start_noise();
         if (options.on_testbed) options.on_testbed(*testbed);
         return testbed;
       });

@@ -15,6 +15,8 @@ struct SimulatedScenarioOptions {
   /// Decides delays and the targets of faults. The workload follows the scenario's own seed.
   uint64_t seed = 1;
   uint32_t scale = 1;
+  /// See SimulatedTestbed::start_noise.
+  bool has_noise = false;
   /// Optional. Sees the cluster of the main run and of a control run before its simulation starts.
   std::function<void(SimulatedTestbed&)> on_testbed;
 };

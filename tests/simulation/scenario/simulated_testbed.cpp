@@ -18,6 +18,8 @@ constexpr Duration status_timeout = 500ms;
 constexpr Duration admin_timeout = 1min;
 /// A real processor offers all cores of its machine.
 constexpr uint32_t default_processor_core_count = 16;
+/// A server's share of a full handshake with two certificates.
+constexpr Duration tls_handshake_time = 600us;
 constexpr NetworkOptions loopback_options{.min_delay = 10us, .max_delay = 50us, .window_size = 4 << 20};
 
 SimulatedClusterOptions make_cluster_options(const bench::Scenario& scenario, uint32_t scale) {
@@ -34,6 +36,7 @@ SimulatedClusterOptions make_cluster_options(const bench::Scenario& scenario, ui
       .edge = config.edge,
       .cpu_cost_scale = scale};
   for (auto& [role, count] : options.node_counts) count = spec.get_node_count(role);
+  if (spec.has_tls) options.host.handshake_time = tls_handshake_time;
   if (spec.merger_disk_size != 0) options.disk.capacity = spec.merger_disk_size;
   return options;
 }
@@ -47,12 +50,26 @@ SimulatedTestbed::SimulatedTestbed(const bench::Scenario& scenario, uint64_t see
       cluster_(simulation_, make_cluster_options(scenario, scale)),
       client_host_(simulation_.add_host("clients")),
       operator_host_(simulation_.add_host("operator")),
-      target_random_(simulation_.get_random().generate()) {
+      target_random_(simulation_.get_random().generate()),
+      noise_random_(seed) {
   cluster_.add_entry_observer(std::bind_front(&SimulatedTestbed::audit_entry, this));
 }
 
 void SimulatedTestbed::sleep_for(Duration duration) {
   wait_until([] { return false; }, duration);
+}
+
+void SimulatedTestbed::start_noise() {
+  // Three stalls a second, of 8 ms in the median and over 65 ms in one of 100.
+  constexpr Duration mean_stall_interval = 333ms;
+  constexpr Duration median_stall = 8ms;
+  constexpr double stall_sigma = 0.9;
+  Random& random = simulation_.get_random();
+  std::deque<SimulatedNode>& nodes = cluster_.get_nodes();
+  const double factor = std::lognormal_distribution(0.0, stall_sigma)(noise_random_);
+  actions_.stall_node(random.draw_element(nodes), std::chrono::round<Duration>(median_stall * factor));
+  simulation_.schedule(random.draw_duration(0us, 2 * mean_stall_interval / std::ssize(nodes)),
+                       [this] { start_noise(); });
 }
 
 bool SimulatedTestbed::wait_until(const std::function<bool()>& condition, Duration timeout) {

@@ -16,6 +16,8 @@ class SimulatedTestbed final : public bench::Testbed {
   Simulation& get_simulation() { return simulation_; }
   SimulatedCluster& get_cluster() { return cluster_; }
   void sleep_for(Duration duration);
+  /// From now on, nodes stall at random, as on virtual machines whose hosts are busy.
+  void start_noise();
 
   void wait_until_ready() override;
   Runtime* get_simulated_runtime() override { return &client_host_; }
@@ -47,6 +49,7 @@ class SimulatedTestbed final : public bench::Testbed {
   SimulatedRuntime& operator_host_;
   SimulatedFaultActions actions_{simulation_, cluster_};
   std::mt19937_64 target_random_;
+  std::mt19937_64 noise_random_;
   FaultInjector::Handlers handlers_;
   /// The parts of faults that block on queries, and so cannot be events of the simulation.
   std::multimap<Duration, std::function<void()>> steps_;
