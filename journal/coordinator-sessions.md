@@ -28,4 +28,9 @@ the loop is 100 ms late. The holder's transactions therefore compare the value, 
   leader was elected in 30 s. It now doubles while no member votes.
 - On one busy machine the kernel's automatic task groups distort the test. All nodes and coordinators share the weight of one group, and a coordinator beside a compiler logged nothing for 11 s.
 
-RESULTS
+## Results
+
+On 200 machines with TLS, 597 nodes registered in 1.9 and 1.1 s (two runs). With the active coordinator paused under load, only the 16 replaced nodes were declared down. In the run that cut off a zone with
+the active coordinator, exactly its 200 nodes were, against 370 before.
+
+With 600 simulated nodes, one admission costs about 1.5 ms of real CPU time, mostly in `choose_replicas`. A pass admitted up to 256, so it now stops at 64.

@@ -21,4 +21,11 @@ Repairs slow down but never stop while channels are late. A channel on two repli
 
 The rate is a guess, not a measured optimum: with 164 running mergers it repairs 2,000 replicas in 200 s, and about 200 during a cut of 25 s.
 
-RESULTS
+## Results
+
+With 30 simulated mergers and 400 channels (`MoveBudgetTest`), a zone that fails together with the active coordinator gets no copy for 8 s, then 30 to 70 in 10 s, and is repaired within 90 s. Before, all 400
+started in one pass. These tests have no data plane, so they show the pace and not its effect on viewers.
+
+A first version had no minimum of replicas. It then also delayed the repair of a single channel whose three mergers failed one after another, which gains nothing.
+
+The same run at full size showed 222 nodes becoming avoided in two minutes, and 15,392 planned moves of tracks. Avoidance therefore has a budget too, and covers at most a tenth of a large role.

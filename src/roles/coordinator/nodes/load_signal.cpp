@@ -113,7 +113,10 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
   const double headroom =
       std::max(1 - to_seconds(load.queueing_delay) / to_seconds(max_delay), is_delayed_by_host ? 0.01 : 0.0);
   headroom_ = std::min(headroom, std::midpoint(headroom_, headroom));
-  if (!is_processor(role)) growth_factor_ = compute_growth_factor(load.pressure);
+  // A pause may be the first sign of a CPU quota, which the smoothed utilization shows only a step later.
+  if (!is_processor(role))
+    growth_factor_ =
+        compute_growth_factor(load.pressure + load.paused_share) / (load.paused_share > 0 ? 2 : 1);
   start_counts_ = {0, start_counts_[0], start_counts_[1]};
 }
 

@@ -6,6 +6,8 @@ namespace {
 /// An outage has at least this many failing mergers, and this share of all.
 constexpr size_t min_outage_merger_count = 3;
 constexpr size_t min_outage_percent = 10;
+/// Fewer replicas than this are no burden even if all are copied at once.
+constexpr int64_t min_outage_replica_count = 24;
 /// Nothing is copied for this long after an outage begins or ends, while leaders fail over or replicas catch
 /// up.
 constexpr Duration hold_time = 5s;
@@ -70,6 +72,7 @@ bool MoveBudget::are_many_mergers_failing() const {
   size_t merger_count = 0;
   size_t failing_count = 0;
   size_t suspected_count = 0;
+  int64_t replica_count = 0;
   for (const auto& [id, node] : state_.get_view().get_nodes()) {
     const NodeStatus& status = state_.get_status(id);
     if (node.role != Role::merger || node.state == NodeState::lost || node.state == NodeState::draining ||
@@ -80,11 +83,15 @@ bool MoveBudget::are_many_mergers_failing() const {
       ++failing_count;
     } else if (status.is_suspected) {
       ++suspected_count;
+    } else {
+      continue;
     }
+    replica_count += status.usage.live_count;
   }
   // Mergers that fail together reach their timeouts one after another.
   if (failing_count != 0) failing_count += suspected_count;
-  return failing_count >= min_outage_merger_count && failing_count * 100 >= merger_count * min_outage_percent;
+  return replica_count >= min_outage_replica_count && failing_count >= min_outage_merger_count &&
+         failing_count * 100 >= merger_count * min_outage_percent;
 }
 
 }  // namespace tracksplit
