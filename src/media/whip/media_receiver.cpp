@@ -158,9 +158,10 @@ void MediaReceiver::request_keyframe(const Stream& stream, Instant now) {
   send_feedback(encode_feedback(FeedbackType::picture_loss, *stream.ssrc));
 }
 
-// Browsers send their first report on audio only after seconds, unless they are asked.
+// Unless asked, browsers report on audio only every 5 s, and the samples that a busy device drops meanwhile
+// add up to skew.
 void MediaReceiver::request_sender_report(const Stream& stream) const {
-  if (stream.ssrc && !aligner_.has_report(stream.track.source))
+  if (stream.ssrc && (stream.track.source == Source::audio || !aligner_.has_report(stream.track.source)))
     send_feedback(encode_feedback(FeedbackType::sender_report_request, *stream.ssrc));
 }
 

@@ -13,3 +13,4 @@ foreach(name IN LISTS names)
   set_tests_properties(whip.end_to_end.${name} PROPERTIES LABELS "fault_scenario;extended" PROCESSORS 4 TIMEOUT 900
     ENVIRONMENT "PYTHONPATH=${PROJECT_SOURCE_DIR}/tools/player_bench;WHIP_FFMPEG=${TRACKSPLIT_WHIP_FFMPEG}")
 endforeach()
+set_tests_properties(whip.end_to_end.brief_show PROPERTIES LABELS fault_scenario TIMEOUT 300)

@@ -5,13 +5,17 @@ It needs root, for a network namespace. The tests with ffmpeg need version 8 or 
 With OUTPUT_DIRECTORY set, the tests save logs and pictures of the page there.
 """
 
+import json
+import math
 import os
 import signal
 import subprocess
 import sys
 import time
 import unittest
+import urllib.request
 from collections.abc import Callable
+from typing import NamedTuple
 
 from local_cluster import wait_until
 from lossy_link import enter_network_namespace, run_ip_commands
@@ -48,12 +52,27 @@ RESTART_ICE_SCRIPT = """(async () => {
 LOCAL_PORT = "connection.getSenders()[0].transport.iceTransport.getSelectedCandidatePair().local.port"
 
 
+class Interruption(NamedTuple):
+    # Until the page is live again.
+    reconnect_s: float
+    # In wall-clock time. The output's timestamps continue without it.
+    viewer_gap_s: float
+
+
+def fetch_header(url: str, name: str) -> str:
+    with urllib.request.urlopen(url) as response:
+        return str(response.headers.get(name, ""))
+
+
 class WhipTest(WhipFixture):
-    def interrupt_show(self, interrupt: Callable[[], None]) -> float:
-        """Returns the time until the page is live again."""
+    def interrupt_show(self, interrupt: Callable[[], None]) -> Interruption:
         self.open_page()
         self.press_button()
         self.start_viewer()
+        native_viewer = self.enterContext(subprocess.Popen(
+            [self.program, "watch", "show", "--json", "--languages=en",
+             f"--edges={self.cluster.list_client_addresses('edge')[0]}"], stdout=subprocess.PIPE))
+        self.addCleanup(native_viewer.kill)
         self.watch_further(3)
         self.wait_for_state("live")
         failure_time_s = time.time()
@@ -61,12 +80,16 @@ class WhipTest(WhipFixture):
         self.watch_further(6)
         self.wait_for_state("live")
         self.assertTrue(self.viewer.list_beep_times_s())
-        states = self.browser.evaluate_expression("states")
-        return min(float(time_s) - failure_time_s
-                   for state, time_s in states if state == "live" and time_s > failure_time_s)
+        native_viewer.terminate()
+        reports = [json.loads(line) for line in native_viewer.communicate()[0].splitlines()]
+        live_times_s = [time_s for state, time_s in self.browser.evaluate_expression("states")
+                        if state == "live" and time_s > failure_time_s]
+        return Interruption(reconnect_s=min(live_times_s, default=math.inf) - failure_time_s,
+                            viewer_gap_s=max(report["gap_ms"] for report in reports) / 1000)
 
-    def fail_ingest(self, signal_number: int, is_distant: bool = False) -> float:
+    def fail_ingest(self, signal_number: int, is_distant: bool = False) -> Interruption:
         self.start_cluster("--ingests=2")
+        wait_until(lambda: fetch_header(f"http://{self.whip_address}/live/show/whip", "Link"), "an alternate")
         if is_distant:
             self.add_lossy_link(0)
         return self.interrupt_show(lambda: self.cluster.signal_node("ingest-0", signal_number))
@@ -79,9 +102,9 @@ class WhipTest(WhipFixture):
         self.assertEqual(self.viewer.list_decoder_errors(), [])
         self.assertGreater(min(self.viewer.list_intervals_s()), 0)
 
-    def check_reconnect(self, reconnect_s: float, max_reconnect_s: float = MAX_RECONNECT_S) -> None:
-        print(f"{self.id()}: reconnect_s={reconnect_s:.2f}")
-        self.assertLess(reconnect_s, max_reconnect_s)
+    def check_reconnect(self, interruption: Interruption, max_reconnect_s: float = MAX_RECONNECT_S) -> None:
+        print(f"{self.id()}: {interruption}")
+        self.assertLess(max(interruption), max_reconnect_s)
         self.check_output(min_frame_rate=15, max_interval_s=max_reconnect_s)
 
     def test_killed_ingest(self) -> None:
@@ -102,9 +125,9 @@ class WhipTest(WhipFixture):
                         "address add 192.0.2.1/24 dev wifi")
         self.addCleanup(run_ip_commands, "link delete wifi")
         self.uses_loopback = False
-        reconnect_s = self.interrupt_show(lambda: run_ip_commands(
+        interruption = self.interrupt_show(lambda: run_ip_commands(
             "address delete 192.0.2.1/24 dev wifi", "address add 198.51.100.1/24 dev mobile"))
-        self.check_reconnect(reconnect_s, INTERFACE_UPDATE_DELAY_S + MAX_RECONNECT_S)
+        self.check_reconnect(interruption, INTERFACE_UPDATE_DELAY_S + MAX_RECONNECT_S)
 
     def test_refusal(self) -> None:
         self.start_cluster()
@@ -196,9 +219,10 @@ class WhipTest(WhipFixture):
         self.check_ffmpeg_show(15, 0.05, "-whip_flags", "dtls_active")
 
     def test_ffmpeg_with_loss(self) -> None:
+        """As the DTLS server, ffmpeg 9 hangs if its last flight is lost, instead of repeating it."""
         self.start_cluster()
         self.add_lossy_link(0.05)
-        self.check_ffmpeg_show(60, 1)
+        self.check_ffmpeg_show(60, 1, "-whip_flags", "dtls_active")
 
 
 if __name__ == "__main__":

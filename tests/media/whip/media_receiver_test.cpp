@@ -222,6 +222,12 @@ TEST_F(MediaReceiverTest, AdvancesAudioWhoseTimestampsMissAPause) {
   EXPECT_LT(get_max_skew(8s), 15ms);
 }
 
+TEST_F(MediaReceiverTest, FollowsAudioThatLosesSamples) {
+  conditions = {.audio_drift = -0.03};
+  run_for(20s);
+  EXPECT_LT(get_max_skew(), 20ms);
+}
+
 TEST_F(MediaReceiverTest, RemovesAJumpOfTimestamps) {
   for (const bool sends_reports : {true, false}) {
     conditions = {.answers_report_requests = sends_reports, .sends_reports = sends_reports};
