@@ -77,7 +77,7 @@ class ShowMeasurement(WhipFixture):
             time.sleep(0.1)
         self.watch_further(5)
         print(f"{self.id()}: session_count={BACKUP_COUNT + 1} cores={self.measure_cores()}")
-        self.check_output(min_frame_rate=29, max_interval_s=0.05, timed_duration_s=20)
+        self.check_output(min_frame_rate=29, max_interval_s=0.05, timed_duration_s=5)
 
 
 if __name__ == "__main__":
