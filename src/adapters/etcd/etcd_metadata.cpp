@@ -227,7 +227,7 @@ bool EtcdMetadata::clear_space_alarm(Duration timeout) {
   json alarms = client_.send_request("/v3/maintenance/alarm", {{"action", "GET"}}, timeout)
                     .value("alarms", json::array());
   const auto is_own_alarm = [&](const json& alarm) {
-    return alarm.value("memberID", "") == status.at("header").at("member_id");
+    return alarm.value("memberID", "") == status.at("header").at("member_id").get<std::string>();
   };
   const bool must_shrink = !defragmentation_time_ || std::any_of(alarms.begin(), alarms.end(), is_own_alarm);
   if (must_shrink) {
