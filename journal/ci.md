@@ -30,5 +30,5 @@ A test that skips on its bug and passes otherwise cannot fail. With `EXPECT_KNOW
 The simulated ones ran with 25 other seeds, and two depended on the seed: they showed in 15 of 25 and in 37 of 50 runs. Both were rewritten, and show in 25 of 25.
 
 Storing a failing seed's plan and changing only the network's seed does not keep a rare bug: five seeds with stalls and skipped units each showed theirs in none of five
-other runs, while three shortages kept theirs in 3 to 5. The skipped units of one seed were reduced by hand to six faults. The bug needs the last holder to return in a window of about
+other runs, while three shortages kept theirs in 3 to 5. The skipped units of one seed were reduced to six faults. The bug needs the last holder to return in a window of about
 120 ms, which 2 of 12 seeds nearly or wholly lack, so the test varies both. The same reduction of a stall after two power losses showed nothing in 180 runs, and has no test.
