@@ -24,6 +24,7 @@ namespace {
 
 /// A seed that takes this much real time is in an endless loop.
 constexpr unsigned seed_timeout_s = 300;
+constexpr unsigned scenario_timeout_s = 1200;
 
 struct Arguments {
   uint64_t first_seed = 1;
@@ -106,6 +107,7 @@ int run_seeds(const Arguments& arguments) {
       const uint64_t seed = arguments.first_seed + started_count++;
       if (scenario) {
         jobs.insert(start_job({seed, "scenario=" + scenario->name}, [&] {
+          alarm(scenario_timeout_s);
           return summarize_report(
               run_simulated_scenario(*scenario, {seed, arguments.scale, arguments.has_noise}));
         }));
