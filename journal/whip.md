@@ -38,6 +38,7 @@ Skew is read from the HLS output, and includes the error of the test's source.
 | Page, 33 s | 720p, a target of 2.5 Mbit/s, skew 10 to 17 ms | 4% |
 | Page, 5% loss each way, 80 ms, 44 s and 22 s | A target of 2.5 Mbit/s, at most 69 ms between frames, skew 2 to 17 ms | 0 |
 | Page, 10 minutes, twice, with reports every 5 s | Within 40 ms for 5 minutes, then to 366 ms at a load of over 100 on 32 cores; to 350 ms in a run at that load | 10% in the first |
+| Page, 200 s, with reports every 250 ms, at a load of 130 | 21 frames/s. 81 beeps fell among black frames of the starved processor; the other 121 had a skew of -56 to 54 ms, 5 of them beyond 40 | 25% |
 | Page live again after a killed, frozen or drained ingest | 0.91, 0.79 and 0.21 s; 1.42 s after a kill at 80 ms | 0 |
 | 21 sessions of 2.4 Mbit/s, 20 of them backups | For each, 0.006 cores in the ingest and 0.015 to convert Opus; the live one lost no frame | About 30% |
 | "Go live" to a viewer's first picture, default pipeline | 10.7 s, of which 3.0 s to connect, at a load of 120. Not measured on an idle machine | About 30% |
