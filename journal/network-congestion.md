@@ -24,6 +24,9 @@ cut off for 15 s. No TLS. All figures below are simulated. The noise gives 1.1 w
 | The median of the regular echoes | Not built. They are 2 s apart |
 | A probe to a random peer every 20 ms; the lower quartile of the last nine | Chosen. A dead zone is a third of the peers, and does not raise it |
 
+Probes run only for 5 s after a message or an echo was over 5 ms late, so a healthy network carries none. On a quiet network, a queue in the sending direction
+alone can therefore go unnoticed for 2 s. The figures below are from permanent probes.
+
 ## Each use by itself
 
 p99 of the added delay in ms, for seeds 1, 2 and 3:

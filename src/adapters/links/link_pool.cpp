@@ -26,6 +26,10 @@ constexpr Duration echo_interval = default_timing.get_operation_timeout();
 constexpr Duration min_retransmission_timeout = default_timing.heartbeat_interval;
 /// With fewer, a node cannot tell its own network from theirs.
 constexpr size_t min_probed_peer_count = 3;
+/// A node sends probes only for this long after a message was later than min_probed_delay, so that a healthy
+/// network carries none.
+constexpr Duration probing_duration = default_timing.close_timeout;
+constexpr Duration min_probed_delay = default_timing.get_min_jitter() / 4;
 /// With each echo, so that the round trip of a longer route stops counting as congestion.
 constexpr Duration min_round_trip_increase = 1ms;
 constexpr size_t max_handshake_body_size = 4096;
@@ -320,6 +324,7 @@ class LinkPool::Impl {
     if (gap > timing_.heartbeat_interval) {
       const Duration lateness = std::min(gap, timing_.silence_timeout) - timing_.heartbeat_interval;
       link.jitter_.add_sample(arrival_time, lateness);
+      extend_probing(lateness);
       if (link.get_peer_role() != Role::coordinator)
         lateness_meter_.add_sample(link.get_peer(), arrival_time, lateness);
     }
@@ -354,6 +359,7 @@ class LinkPool::Impl {
     const Duration sample = runtime_.now() - std::clamp(Instant(echo.send_time), Instant(), runtime_.now());
     link.min_round_trip_time =
         std::min(sample - min_round_trip_increase, link.min_round_trip_time) + min_round_trip_increase;
+    extend_probing(sample - link.min_round_trip_time);
     // Queueing only adds to a sample, so the estimate falls at once and rises gradually.
     const Duration limit = link.round_trip_time_ == 0us ? timing_.silence_timeout : 2 * link.round_trip_time_;
     link.round_trip_time_ = std::min(sample, limit);
@@ -492,6 +498,10 @@ class LinkPool::Impl {
   /// A queue that has grown to some length can grow as much again between two messages.
   Duration get_congestion_jitter() const { return 2 * network_delay_; }
 
+  void extend_probing(Duration delay) {
+    if (delay > min_probed_delay) probing_end_time_ = runtime_.now() + probing_duration;
+  }
+
   /// Updates the network delay, and sends the next probe.
   void measure_congestion(Instant now, Instant observed_time) {
     if (now < next_congestion_probe_time_) return;
@@ -503,12 +513,13 @@ class LinkPool::Impl {
       return link->is_up_ && link->min_round_trip_time != Duration::max() && link->idle_allowance == 0us &&
              link->get_peer_role() != Role::coordinator;
     });
-    if (links.size() < min_probed_peer_count) {
+    if (links.size() < min_probed_peer_count || now >= probing_end_time_) {
       congestion_ = {};
       network_delay_ = 0us;
       return;
     }
     network_delay_ = congestion_.compute_delay(observed_time);
+    extend_probing(network_delay_);
     // Links that opened together often share a zone or a role, and then fail together.
     ManagedLink& link =
         *links[combine_keys(to_integer(self_.node), congestion_.get_probe_count()) % links.size()];
@@ -621,6 +632,7 @@ class LinkPool::Impl {
   LatenessMeter lateness_meter_;
   Duration common_lateness_{};
   Instant next_congestion_probe_time_;
+  Instant probing_end_time_;
   Instant next_fence_check_time_;
   Instant next_refusal_report_time_;
   Instant last_check_observed_time_;

@@ -38,11 +38,27 @@ TEST(WorkBudget, LeavesOnlyAReservedShareOfAResourceForWhichLiveUnitsWait) {
       {hedge, {.disk_delay = 5s}, 10'000},
       {hedge, {.loop_delay = 25ms}, 100},
       {move, {.loop_delay = 25ms}, 100},
+      {move, {.network_delay = 5ms}, 10'000},
+      {move, {.network_delay = 15ms}, 2},
+      {sent_history_chunk, {.network_delay = 15ms}, 10},
+      {hedge, {.network_delay = 15ms}, 10'000},
+      {hedge, {.network_delay = 25ms}, 100},
+      {head_chunk, {.network_delay = 1s}, 10'000},
   };
   for (size_t index = 0; index < test_cases.size(); ++index) {
     const auto& [work, load, expected_count] = test_cases[index];
     EXPECT_EQ(count_starts(work, load), expected_count) << index;
   }
+}
+
+TEST(WorkBudget, SendsOneHeadAtATimeOnACongestedNetworkUnlessThatOneStalls) {
+  WorkBudget budget;
+  budget.update_load(start_time, {.network_delay = 15ms});
+  const auto first = budget.try_send_head();
+  EXPECT_NE(first, nullptr);
+  EXPECT_EQ(budget.try_send_head(), nullptr);
+  budget.update_load(start_time + 1s, {.network_delay = 15ms});
+  EXPECT_NE(budget.try_send_head(), nullptr);
 }
 
 TEST(WorkBudget, OneKindOfWorkDoesNotUseTheShareOfAnother) {
