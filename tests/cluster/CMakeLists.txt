@@ -10,13 +10,12 @@ set_tests_properties(cluster.links_no_benchmark PROPERTIES PASS_REGULAR_EXPRESSI
 
 # Runs scenarios/<name>.toml on real processes. The test is skipped on fewer than `core_count` cores.
 #   SIMULATED        Also runs it in simulated time. That test takes the place of the real one in `.ci/run`.
-#   SCALE            Of the simulated run, if the whole would take over 3 minutes or 20 GB. The default is 1.
 #   EXTENDED         Only `.ci/run full` runs it.
 #   SERIAL           No other test runs beside it.
 #   DISK             Its data is on a real disk, not on a tmpfs.
 #   KNOWN_FAILURES   See run_scenario.sh.
 function(add_scenario_test name core_count)
-  cmake_parse_arguments(PARSE_ARGV 2 scenario "SIMULATED;EXTENDED;SERIAL;DISK" "SCALE;KNOWN_FAILURES" "")
+  cmake_parse_arguments(PARSE_ARGV 2 scenario "SIMULATED;EXTENDED;SERIAL;DISK" KNOWN_FAILURES "")
   set(path ${PROJECT_SOURCE_DIR}/scenarios/${name}.toml)
   add_test(NAME scenario.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_scenario.sh $<TARGET_FILE:tracksplit> ${path}
                                          ${core_count} ${scenario_KNOWN_FAILURES})
@@ -29,10 +28,7 @@ function(add_scenario_test name core_count)
     set_property(TEST scenario.${name} APPEND PROPERTY LABELS disk)
   endif()
   if(scenario_SIMULATED)
-    if(NOT scenario_SCALE)
-      set(scenario_SCALE 1)
-    endif()
-    add_test(NAME simulation.${name} COMMAND simulate --scenario ${path} --scale ${scenario_SCALE} --seed-count 1)
+    add_test(NAME simulation.${name} COMMAND simulate --scenario ${path} --seed-count 1)
     set_tests_properties(simulation.${name} PROPERTIES LABELS fault_scenario TIMEOUT 1800)
   endif()
 endfunction()
@@ -44,7 +40,6 @@ set_tests_properties(scenario.smoke PROPERTIES LABELS cluster)
 add_scenario_test(browser_faults 8)
 add_scenario_test(constant_delay 8 SIMULATED)
 add_scenario_test(control_plane_loss 8 SIMULATED)
-add_scenario_test(coordinator_faults 8 SIMULATED)
 add_scenario_test(cpu_bound 16 SIMULATED SERIAL)
 add_scenario_test(disk_space_loss 3)
 add_scenario_test(double_failure 6 SIMULATED)
@@ -52,12 +47,11 @@ add_scenario_test(edge_faults 8 SIMULATED)
 add_scenario_test(erased_disks 4 SIMULATED)
 add_scenario_test(excess_bytes 3 SIMULATED)
 add_scenario_test(excess_frames 6 SIMULATED)
-add_scenario_test(full_disks 4 SIMULATED)
 add_scenario_test(ingest_faults 4 SIMULATED)
 add_scenario_test(merger_replacement 12 SIMULATED)
 add_scenario_test(overload 16 SIMULATED SERIAL)
 add_scenario_test(planned_moves 12 SIMULATED)
-add_scenario_test(rebalance 24 SIMULATED SCALE 4 SERIAL)
+add_scenario_test(rebalance 24 SIMULATED SERIAL)
 add_scenario_test(slow_disks 6 SIMULATED)
 add_scenario_test(slow_startup 3 SIMULATED)
 add_scenario_test(slow_translation 3 SIMULATED)
@@ -65,10 +59,13 @@ add_scenario_test(small_disks 3 SIMULATED)
 add_scenario_test(stale_worker 12 SIMULATED)
 add_scenario_test(storage_faults 8 SIMULATED)
 add_scenario_test(total_power_loss 8 DISK)
-add_scenario_test(translation_failure 12 SIMULATED)
 # It allocates over 20 GB.
-add_scenario_test(merger_churn 8 SIMULATED SCALE 4 SERIAL DISK)
+add_scenario_test(merger_churn 8 SIMULATED SERIAL DISK)
 
+# The simulator models neither the coordinators' disks, nor those of ingests and edges, nor memory.
+add_scenario_test(coordinator_faults 8)
+add_scenario_test(full_disks 4)
+add_scenario_test(translation_failure 12)
 # Its simulated version exceeds an added delay of 2 s, which is a known issue.
 add_scenario_test(lagging_quorum 12)
 
