@@ -7,7 +7,7 @@ namespace {
 
 /// A delay hides a stall of half its length, or of this if that is more.
 constexpr Duration min_hidden_stall = 2s;
-/// A source that catches up by more shows a stall, which has also delayed the other one.
+/// A source that catches up by more shows a stall, which may have delayed the other one too.
 constexpr Duration max_jitter = 100ms;
 /// Bounds the work for each bundle of a publisher that keeps sending faster than real time.
 constexpr BundleIndex max_advanced_bundle_count = 2048;
@@ -58,14 +58,17 @@ BundleIndex ReleaseSchedule::lower_min_offsets(Source source, Instant now) {
   const SourceItem& latest = bundles_[last].sources[source];
   BundleIndex first_changed = last;
   if (!latest.has_unit || bundles_[last].arrival.is_delay_enforced) return first_changed;
+  const Instant latest_time = bundles_[last].arrival.units[source]->time;
   // The first bundle has no predecessor to set its pace.
   for (BundleIndex end = last; end > bundles_.get_first() + 1 && last - end < max_advanced_bundle_count;
        --end) {
     Item& item = bundles_[end - 1];
     SourceItem& earlier = item.sources[source];
     if (!earlier.has_unit) continue;
-    if (earlier.min_offset <= latest.arrival_offset || item.get_start_time() + max_delay_ <= now) break;
-    earlier.min_offset = latest.arrival_offset;
+    if (earlier.is_gain_measured && earlier.min_offset <= latest.arrival_offset) break;
+    if (item.get_start_time() + max_delay_ <= now) break;
+    earlier.min_offset = std::min(earlier.min_offset, latest.arrival_offset);
+    earlier.is_gain_measured |= latest_time > item.arrival.units[source]->time + max_jitter;
     first_changed = end - 1;
   }
   return first_changed;
@@ -85,7 +88,8 @@ void ReleaseSchedule::update_start_time(BundleIndex index, Source source) {
   if (previous.timestamp && !item.arrival.is_delay_enforced) {
     const Duration shared_gain = std::max(item.sources.video.get_gain(), item.sources.audio.get_gain());
     const Duration lateness = std::max(unit.arrival_offset - previous.start_offset, 0us);
-    advance = std::min({shared_gain > max_jitter ? shared_gain : unit.get_gain(), lateness, max_advance_});
+    const bool shares_gain = !unit.is_gain_measured && shared_gain > max_jitter;
+    advance = std::min({shares_gain ? shared_gain : unit.get_gain(), lateness, max_advance_});
   }
   unit.start_offset = unit.arrival_offset - advance;
   unit.start_time = item.arrival.units[source]->time - advance;

@@ -27,7 +27,7 @@ class ReleaseSchedule {
     return playout_delay_ + (output_delays_.empty() ? 0us : output_delays_[output_index]);
   }
 
-  /// Adds the next bundle, which may advance the release of earlier ones.
+  /// Adds the next bundle, which may change the release of earlier ones that are not due.
   void add_bundle(const BundleArrival& arrival, Instant now);
   void drop_bundles_before(BundleIndex index);
   /// Requires has_delay().
@@ -48,6 +48,8 @@ class ReleaseSchedule {
     Duration arrival_offset{};
     /// The lowest one from this unit on.
     Duration min_offset{};
+    /// A unit of the source has arrived well after this one. Until then, the other source's gain applies too.
+    bool is_gain_measured = false;
     std::optional<SourceTime> timestamp;
     /// The delays count from `start_time`.
     Duration start_offset{};

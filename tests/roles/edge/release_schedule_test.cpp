@@ -159,6 +159,22 @@ TEST(ReleaseSchedule, DelayCountsFromTheArrivalOfALaggingSource) {
             5300ms);
 }
 
+TEST(ReleaseSchedule, StallOfTheAudioDoesNotAdvanceALaggingFrameThatArrivesAfterIt) {
+  constexpr Duration video_lag = 260ms;
+  // The publisher pauses for 1 s at timestamp 2 s, and its first 140 ms then stall.
+  const auto get_arrival_time = [](Duration timestamp) {
+    return Instant(timestamp < 2s ? timestamp : std::max<Duration>(timestamp, 2140ms) + 1s);
+  };
+  ReleaseSchedule schedule(0, playout_delay);
+  for (Duration timestamp{}; timestamp < 4s; timestamp += 40ms) {
+    BundleArrival arrival = make_arrival(get_arrival_time(timestamp), timestamp, 40ms);
+    const Instant frame_time = Instant(timestamp + video_lag + (timestamp < 2s ? 0s : 1s));
+    arrival.units.video = {frame_time, arrival.timestamp};
+    schedule.add_bundle(arrival, frame_time);
+  }
+  EXPECT_EQ(schedule.get_release_time(2s / 40ms, 0), Instant(3s + video_lag + playout_delay));
+}
+
 TEST(ReleaseSchedule, OutputDelayAddsToThePlayoutDelay) {
   ReleaseSchedule schedule(7, 2s, {0s, 5s});
   schedule.add_bundle(make_arrival(Instant(10s), 0s, 20ms), Instant(10s));
