@@ -60,10 +60,15 @@ void NodeClocks::add_measurement(const ClockReading& reading) {
 }
 
 void NodeClocks::add_bound(const ClockReading& reading, Instant time) {
-  const auto known = clocks_.find(reading.clock);
-  const bool is_measured = known != clocks_.end() && known->second.lowest &&
-                           time - known->second.window_start_time < 2 * measurement_window;
-  if (reading.clock != ClockId::none && !is_measured) add_sample(reading, time);
+  if (reading.clock == ClockId::none) return;
+  if (const auto known = clocks_.find(reading.clock); known != clocks_.end() && known->second.lowest) {
+    const Clock& clock = known->second;
+    if (time - clock.window_start_time < 2 * measurement_window) return;
+    // A bound below the last measurement may come from an older one, whose node has not seen the drift.
+    if (time.time_since_epoch() - reading.unix_time < std::min(clock.current.offset, clock.previous.offset))
+      return;
+  }
+  add_sample(reading, time);
 }
 
 Instant NodeClocks::convert_to_local_time(const ClockReading& reading, Instant receipt_time) {

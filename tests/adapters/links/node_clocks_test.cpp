@@ -105,6 +105,21 @@ TEST_F(NodeClocksTest, OffsetFollowsAMeasuredDriftThroughAnOutage) {
   EXPECT_NEAR((merger.convert_to_local_time(stamp, merger_host.now()) - stamp_time) / 1ms, 5, 5);
 }
 
+TEST_F(NodeClocksTest, RelayedReadingFromAnOlderMeasurementDoesNotLowerTheOffset) {
+  NodeClocks slow(simulation.add_host("slow", {.clock_drift_ppm = -50'000}));
+  NodeClocks relay(simulation.add_host("relay"));
+  relay.add_measurement(slow.read_own_clock());
+  for (int count = 0; count < 60; ++count) {
+    merger.add_measurement(slow.read_own_clock());
+    simulation.run_for(500ms);
+  }
+  const ClockReading stamp = slow.read_own_clock();
+  const Instant stamp_time = merger_host.now();
+  simulation.run_for(5s);
+  for (const ClockReading& reading : relay.list_readings(1min)) merger.add_bound(reading, merger_host.now());
+  EXPECT_GE(merger.convert_to_local_time(stamp, merger_host.now()), stamp_time);
+}
+
 TEST_F(NodeClocksTest, NumberOfClocksIsBounded) {
   for (uint64_t id = 1; id <= NodeClocks::max_clock_count + 10; ++id) merger.add_measurement({ClockId{id}});
   EXPECT_EQ(merger.list_readings(1s).size(), NodeClocks::max_clock_count);
