@@ -171,3 +171,191 @@ Only the 200 nodes that were cut off were declared down, where 0.4.0 had declare
 | 85 | 197,428 | 292 | 1,587 | 13,299 | 114 / 1,889 / 5,446 |
 | 90 | 215,968 | 397 | 2,284 | 10,479 | 142 / 1,726 / 2,876 |
 | 95 | 25,703 | 748 | 2,361 | 8,894 | 114 / 836 / 982 |
+
+## Second run: c1ef9038, `peak_replacement`
+
+On another set of machines, after the TLS record layer, the congestion signal, the move budget, the cap on avoided nodes and the edges' steering. The same faults.
+**956 stalls and 19 needless suspensions.** The machines were somewhat quieter too, so only the ratios to the chain compare: the p50, p99 and p99.9 went from
+2.0, 2.0 and 4.9 times those of five hops to 1.9, 1.3 and 2.6. What each change gained by itself was not measured at this size.
+
+| Delay, ms | p50 / p99 / p99.9 | Longest |
+| --- | --- | --- |
+| Tracksplit, beyond the stages' work | 35 / 325 / 1,679 | Gap 5,266 |
+| The limit: 5 bare hops | 18 / 247 / 656 | 1,778 |
+| The limit: 8 bare hops | 35 / 378 / 819 | 1,703 |
+
+| Figure | Value |
+| --- | --- |
+| `violation_count` | 975 |
+| `acked_unit_count` | 19,197,014 |
+| `admitted_channel_count` | 2,000 |
+| `refused_channel_count` | 0 |
+| `suspended_channel_count` | 18 |
+| `ended_channel_count` | 0 |
+| `peak_viewer_count` | 12,000 |
+| `viewer_refusal_count` | 0 |
+| `viewer_disconnect_count` | 61 |
+| `fallback_ratio` | 3.16157195e-05 |
+| `worst_channel_added_delay_p99_ms` | 7,045.12 |
+| `admission_max_ms` | 2,297.859 |
+| `join_p99_ms` | 1,454.08 |
+| `channels_per_core` | 24.0386014 |
+| `peer_mbit_s` | 55,182.594 |
+| `cross_zone_mbit_s` | 37,799.99 |
+| `false_alarm_count` | 12,532 |
+| `hedge_count` | 3,674 |
+| `cancelled_hedge_count` | 1,569 |
+| `leadership_count` | 627 |
+| `planned_move_count` | 5,221 |
+
+| Phase | Half / 90% / last |
+| --- | --- |
+| Registration of 597 nodes after their start, s | 5.7 / 5.7 / 5.7 |
+| Each load generator's p99.9, ms | 891 / 1,741 / 5,939 |
+| Each load generator's longest gap, ms | 1,103 / 1,790 / 5,266 |
+
+16 nodes were declared down.
+
+| Hop of a frame, ms | p50 / p90 / p99 | Mean in the slowest 1% | Their worst hop: with a paused machine; otherwise |
+| --- | --- | --- | --- |
+| Load generator | 0.1 / 1.0 / 9.9 | 8.3 | 0; 1 |
+| Publisher to ingest | 2.8 / 9.9 / 36.6 | 45.8 | 1; 12 |
+| Ingest to leader | 2.7 / 9.6 / 37.6 | 64.0 | 1; 45 |
+| Leader to processor | 2.2 / 8.3 / 41.2 | 34.7 | 0; 26 |
+| Video stage, with its work | 158.8 / 164.8 / 166.9 | 161.2 | 0; 2 |
+| Processor to leader | 2.9 / 12.8 / 64.2 | 52.5 | 1; 39 |
+| Waiting for audio, with its work | 0.0 / 0.0 / 0.2 | 14.8 | 0; 10 |
+| Commit: to a follower's disk and back | 8.8 / 18.5 / 58.7 | 63.2 | 1; 34 |
+| Leader to edge, with relays | 2.4 / 11.6 / 54.2 | 87.9 | 0; 41 |
+| Edge to viewer | 2.1 / 14.9 / 133.8 | 422.9 | 5; 211 |
+
+43,083 of 46,776 sampled frames have a complete path, and so do 430 of the slowest 468; a failed node loses its samples. The machines in most of those worst hops:
+- machine 251: 78 frames; 1.71 cores stolen, 37,280 TCP segments sent a second
+- machine 205: 38 frames; 0.78 cores stolen, 42,173 TCP segments sent a second
+- machine 208: 28 frames; 1.12 cores stolen, 41,200 TCP segments sent a second
+- machine 124: 24 frames; 1.13 cores stolen, 116,385 TCP segments sent a second
+- machine 244: 23 frames; 0.32 cores stolen, 43,635 TCP segments sent a second
+
+Bounds on the clocks' error, half / 90% / all: 0.7 / 1.0 / 3.4 ms
+
+| Role | Processes | Cores | Main thread, % (half / 90% / largest): computing | In the kernel, mostly sending | Waiting for a core | Waiting for input | Disk writes, Gbit/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| audio | 122 | 14.6 | 8 / 9 / 11 | 4 / 7 / 8 | 5 / 9 / 14 | 84 / 88 / 90 | 0.0 |
+| coordinator | 3 | 0.5 | 14 / 15 / 15 | 6 / 7 / 7 | 7 / 11 / 11 | 71 / 90 / 90 | 0.0 |
+| edge | 103 | 14.4 | 7 / 8 / 9 | 7 / 9 / 12 | 5 / 9 / 15 | 81 / 86 / 92 | 0.0 |
+| ingest | 58 | 9.7 | 9 / 11 / 13 | 9 / 10 / 12 | 5 / 10 / 13 | 78 / 87 / 90 | 0.0 |
+| merger | 240 | 53.2 | 10 / 12 / 17 | 8 / 9 / 11 | 6 / 10 / 15 | 77 / 82 / 89 | 36.1 |
+| shard | 112 | 23.5 | 0 / 0 / 3 | 0 / 0 / 1 | 0 / 1 / 4 | 100 / 100 / 100 | 0.0 |
+| video | 58 | 10.7 | 13 / 15 / 16 | 5 / 7 / 9 | 5 / 9 / 15 | 77 / 80 / 84 | 0.0 |
+
+| Machines (half / 90% / largest) | Busy cores | Of those, in none of these processes | Waiting for the disk | Stolen cores | Longest pause, ms | TCP segments sent a second | Connections opened a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| With nodes: 200 | 1.98 / 2.29 / 2.72 | 1.46 / 1.71 / 1.99 | 0.18 / 0.31 / 0.42 | 0.75 / 1.85 / 3.86 | 24 / 61 / 159 | 89,689 / 124,341 / 145,949 | 2 / 5 / 9 |
+| Load: 56 | 1.52 / 1.70 / 1.85 | 1.11 / 1.27 / 1.37 | 0.00 / 0.00 / 0.00 | 0.45 / 1.30 / 2.24 | 34 / 99 / 161 | 43,191 / 44,243 / 48,437 | 4 / 10 / 130 |
+
+- Wrong suspicions fell from 242,404 to 12,532, hedges from 28,430 to 3,674, and elections from 2,138 to 627.
+- Half of the slowest frames were late between the edge and the viewer, mostly at four load machines. No change to the cluster can remove those; the generators need
+  more network than 570 Mbit/s through one tunnel thread leaves them.
+- The suspensions are the cluster's fault: mergers were reported as overloaded while their loops were mostly idle. That was not traced.
+- 5,221 planned moves remain for 16 failures, and two thirds of the bytes still cross zones.
+
+## Second run: c1ef9038, `peak_zone_loss`
+
+With the log audit, whose readers took 3 cores in all. **5,546 violations,** against 26,100. The audit checked all 13,440,364 acknowledged units and 140.7 million logged decisions, and
+found no violation. The partition seems to have reached the machines about 4 s after its planned 55 s.
+
+| Delay, ms | p50 / p99 / p99.9 | Longest |
+| --- | --- | --- |
+| Tracksplit, beyond the stages' work | 65 / 1,444 / 4,035 | Gap 11,331 |
+| The limit: 5 bare hops | 36 / 568 / 1,818 | 5,000 |
+| The limit: 8 bare hops | 65 / 920 / 1,934 | 3,820 |
+
+| Figure | Value |
+| --- | --- |
+| `violation_count` | 5,546 |
+| `acked_unit_count` | 13,440,364 |
+| `admitted_channel_count` | 2,000 |
+| `refused_channel_count` | 0 |
+| `suspended_channel_count` | 501 |
+| `ended_channel_count` | 2 |
+| `peak_viewer_count` | 12,000 |
+| `viewer_refusal_count` | 0 |
+| `viewer_disconnect_count` | 1,163 |
+| `fallback_ratio` | 0.00135071707 |
+| `worst_channel_added_delay_p99_ms` | 20,316.16 |
+| `admission_max_ms` | 2,621.589 |
+| `join_p99_ms` | 691.2 |
+| `channels_per_core` | 21.3086457 |
+| `peer_mbit_s` | 61,873.266 |
+| `cross_zone_mbit_s` | 35,753.764 |
+| `false_alarm_count` | 13,109 |
+| `hedge_count` | 14,051 |
+| `cancelled_hedge_count` | 3,023 |
+| `leadership_count` | 1,930 |
+| `planned_move_count` | 4,194 |
+
+| Hop of a frame, ms | p50 / p90 / p99 | Mean in the slowest 1% | Their worst hop: with a paused machine; otherwise |
+| --- | --- | --- | --- |
+| Load generator | 0.1 / 0.6 / 5.4 | 2.7 | 0; 0 |
+| Publisher to ingest | 3.6 / 12.5 / 53.7 | 256.6 | 0; 25 |
+| Ingest to leader | 4.6 / 21.4 / 166.7 | 227.4 | 0; 30 |
+| Leader to processor | 4.5 / 28.8 / 225.3 | 160.5 | 0; 11 |
+| Video stage, with its work | 158.9 / 165.0 / 169.5 | 168.3 | 0; 1 |
+| Processor to leader | 6.1 / 39.2 / 244.8 | 42.5 | 0; 2 |
+| Waiting for audio, with its work | 0.0 / 0.0 / 49.2 | 12.4 | 0; 0 |
+| Commit: to a follower's disk and back | 12.9 / 55.4 / 330.7 | 976.6 | 0; 87 |
+| Leader to edge, with relays | 6.3 / 47.1 / 347.9 | 455.8 | 0; 52 |
+| Edge to viewer | 3.2 / 32.0 / 322.4 | 741.5 | 0; 66 |
+
+28,956 of 29,970 sampled frames have a complete path, and so do 274 of the slowest 300; a failed node loses its samples. The machines in most of those worst hops:
+- machine 162: 38 frames; 0.36 cores stolen, 171,619 TCP segments sent a second
+- machine 207: 34 frames; 1.30 cores stolen, 40,028 TCP segments sent a second
+- machine 108: 25 frames; 0.89 cores stolen, 180,096 TCP segments sent a second
+- machine 101: 16 frames; 1.16 cores stolen, 136,289 TCP segments sent a second
+- machine 102: 15 frames; 0.65 cores stolen, 193,894 TCP segments sent a second
+
+| From, s | Frames a second | Median over generators and 100 ms: p50 | p99 | Longest, ms | 5 bare hops: p50 / p99 / longest |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 17,228 | 18 | 31 | 384 | 10 / 81 / 279 |
+| 5 | 82,486 | 23 | 70 | 1,728 | 12 / 189 / 808 |
+| 10 | 141,726 | 25 | 84 | 2,739 | 12 / 171 / 429 |
+| 15 | 201,009 | 30 | 119 | 535 | 16 / 1,143 / 3,183 |
+| 20 | 258,577 | 35 | 167 | 864 | 21 / 361 / 2,112 |
+| 25 | 346,737 | 36 | 173 | 2,810 | 22 / 290 / 880 |
+| 30 | 356,475 | 36 | 183 | 7,118 | 22 / 318 / 1,079 |
+| 35 | 365,955 | 33 | 124 | 9,605 | 20 / 147 / 338 |
+| 40 | 359,811 | 29 | 104 | 12,287 | 16 / 138 / 457 |
+| 45 | 360,707 | 28 | 145 | 4,824 | 14 / 96 / 334 |
+| 50 | 359,482 | 28 | 137 | 1,199 | 14 / 166 / 912 |
+| 55 | 349,915 | 33 | 192 | 1,981 | 20 / 225 / 741 |
+| 60 | 351,661 | 106 | 834 | 5,526 | 44 / 541 / 2,418 |
+| 65 | 355,311 | 118 | 937 | 8,692 | 55 / 658 / 2,415 |
+| 70 | 362,291 | 102 | 686 | 13,027 | 51 / 518 / 2,396 |
+| 75 | 357,965 | 91 | 732 | 12,867 | 45 / 462 / 1,107 |
+| 80 | 343,531 | 100 | 799 | 20,686 | 59 / 557 / 1,492 |
+| 85 | 349,514 | 184 | 1,587 | 20,482 | 92 / 1,785 / 5,000 |
+| 90 | 349,410 | 157 | 1,300 | 8,410 | 76 / 1,020 / 2,324 |
+| 95 | 20,238 | 279 | 634 | 4,805 | 53 / 391 / 437 |
+
+The delay is still worst after the zone's return, and has not recovered 10 s later. The bare chain, which avoids that zone, rises with it, so the surviving machines' tunnels
+are full: the slowest frames wait for commits on machines that send nearly twice the median's segments. Two zones must carry one and a half times their load, and they had no such
+slack before the cut. Budgets cannot fix that. Either fewer bytes must cross the network, or admission must keep that slack.
+
+## Second run: c1ef9038, `browser_crowd`
+
+100,000 browsers with TLS join one channel of 40 kbit/s within 5 s, beside 200 other channels, and one edge goes silent 10 s later. All were admitted.
+
+| The crowd's channel | Join p99, ms | Added p50 / p99 / p99.9, ms | Five bare hops | Generators' longest gap: half / 90% / last, ms | Stalls | Edge cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30 frames a second | 1,101 | 148 / 1,772 / 2,990 | 51 / 1,604 / 3,121 | 976 / 2,963 / 7,815 | 17,934 | 24.4 |
+| 5 frames a second | 466 | 122 / 625 / 3,052 | 24 / 362 / 2,818 | 509 / 664 / 5,723 | 4,180 | 16.5 |
+
+Each load machine received 54,000 small frames a second in the first row, which filled its tunnel: the bare chain's p99 rose from 60 ms to over 1 s. The second row was
+run to take that out, and is no pass either. There, one load machine with 1.6 of its 4 cores stolen was in the worst hop of 21 of the 22 slowest sampled frames, and 90% of the generators had no gap over
+664 ms, the edge's failure included. The other channels share those load machines, so neither run shows that they are unaffected. The next attempt needs the crowd on machines of its own.
+
+## What stands in the way
+
+The network of each machine, not its cores. 5.1 Gbit/s of sources become 55 between nodes, and every hop has a p99 of 37 to 134 ms, of which a frame takes eight. The
+next steps are therefore payloads on two disks, placement that stays in a zone, and fewer hops. About 22,000 links also send heartbeats although most carry no channel; slowing those was
+written, but never ran in the simulator, and was left out.
