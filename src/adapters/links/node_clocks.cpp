@@ -54,6 +54,11 @@ NodeClocks::Clock& NodeClocks::add_sample(const ClockReading& reading, Instant t
 
 void NodeClocks::add_measurement(const ClockReading& reading) {
   const Instant now = runtime_.read_clocks().monotonic_time;
+  // A clock that has not completed a window has shown no drift, so its samples do not outlast a gap.
+  const auto known = clocks_.find(reading.clock);
+  if (known != clocks_.end() && !known->second.lowest &&
+      now - known->second.window_start_time >= 2 * measurement_window)
+    clocks_.erase(known);
   Clock& clock = add_sample(reading, now);
   if (now - clock.window_start_time >= measurement_window)
     clock.start_window({now.time_since_epoch() - reading.unix_time, now});

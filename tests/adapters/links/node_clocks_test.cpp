@@ -66,6 +66,9 @@ TEST_F(NodeClocksTest, OwnReadingsAreTheWallClock) {
 }
 
 TEST_F(NodeClocksTest, OffsetOutlastsAStalledLink) {
+  // It takes a whole window to show that the clock does not drift.
+  measure_clock(1ms);
+  simulation.run_for(NodeClocks::measurement_window);
   measure_clock(1ms);
   measure_clock(20s);
   EXPECT_LT(compute_error(1s), 25ms);
@@ -118,6 +121,15 @@ TEST_F(NodeClocksTest, RelayedReadingFromAnOlderMeasurementDoesNotLowerTheOffset
   simulation.run_for(5s);
   for (const ClockReading& reading : relay.list_readings(1min)) merger.add_bound(reading, merger_host.now());
   EXPECT_GE(merger.convert_to_local_time(stamp, merger_host.now()), stamp_time);
+}
+
+TEST_F(NodeClocksTest, BriefMeasurementOfADriftingClockDoesNotOutlastAGap) {
+  NodeClocks slow(simulation.add_host("slow", {.clock_drift_ppm = -50'000}));
+  merger.add_measurement(slow.read_own_clock());
+  simulation.run_for(5s);
+  const ClockReading stamp = slow.read_own_clock();
+  merger.add_measurement(stamp);
+  EXPECT_EQ(merger.convert_to_local_time(stamp, merger_host.now()), merger_host.now());
 }
 
 TEST_F(NodeClocksTest, NumberOfClocksIsBounded) {
