@@ -93,7 +93,7 @@ std::shared_ptr<Instant> WorkBudget::try_send_head() {
   const int64_t max_count =
       load_.network_delay > get_max_network_delay(OptionalWork::sent_history_chunk) ? 1 : max_sent_head_count;
   if (std::ranges::count_if(sent_heads_, is_active) >= max_count) return nullptr;
-  const auto head = std::make_shared<Instant>(now_);
+  auto head = std::make_shared<Instant>(now_);
   sent_heads_.push_back(head);
   return head;
 }
