@@ -38,5 +38,5 @@ and no idle time, so only large differences count.
 
 ## Resumption checks no certificate
 
-So a session lasts 12 hours from its full handshake, a resumption does not extend that, and no session is kept if any certificate of the peer's chain
+So a session lasts 12 hours from its full handshake, a peer's resumption does not extend that (a client's does, but it has no certificate), and no session is kept if any certificate of the peer's chain
 expires sooner. A client finds sessions by the dialed address, so the host check carries over. Sessions live in memory, and a new authority needs a restart, which ends them.

@@ -206,6 +206,9 @@ size_t OpenSslConnection::read_records(std::span<const uint8_t> ciphertext, Plai
   }
   input_ = {};
   check_result(0);
+  // OpenSSL would refuse to write until the rest of that message has arrived.
+  if (output_ != nullptr && SSL_in_init(handle_) == 1)
+    throw TlsError("a handshake message after the handshake is split across records");
   return total_size;
 }
 

@@ -20,6 +20,9 @@ std::shared_ptr<const TlsContext> make_rtmps_context(const TlsFiles& files) {
   auto context = std::make_shared<TlsContext>(TlsUsage::server, files);
   SSL_CTX_set_min_proto_version(context->get_handle(), TLS1_2_VERSION);
   SSL_CTX_set_cipher_list(context->get_handle(), "ECDHE+AESGCM:ECDHE+CHACHA20");
+  // A ticket of TLS 1.2 holds the master secret under a key that never rotates, which ends forward secrecy.
+  SSL_CTX_set_options(context->get_handle(), SSL_OP_NO_TICKET);
+  SSL_CTX_set_num_tickets(context->get_handle(), 0);
   return context;
 }
 

@@ -100,6 +100,9 @@ std::pair<Codec, std::string> choose_codec(const Section& section, Source source
                                 {Source::video, Codec::h264, ""},
                                 {Source::audio, Codec::opus, ""}};
   constexpr size_t first_payload_type_index = 3;
+  constexpr size_t max_payload_type_count = 128;
+  if (section.fields.size() > first_payload_type_index + max_payload_type_count)
+    throw MediaError(fmt::format("the offer lists more than {} payload types", max_payload_type_count));
   auto encodings = section.index_entries("rtpmap");
   auto parameters = section.index_entries("fmtp");
   for (const Choice& choice : choices) {

@@ -54,6 +54,8 @@ TEST(Sdp, TakesTheTransportOfTheSectionThatLeadsTheBundle) {
 }
 
 TEST(Sdp, NamesTheCauseOfEachRefusal) {
+  std::string long_section = "m=video";
+  for (int count = 0; count < 129; ++count) long_section += " 102";
   const std::array<const char*, 3> cases[] = {
       {"m=", "x=", "no media section"},
       {"a=ice-pwd", "a=other", "no attribute ice-pwd"},
@@ -64,6 +66,7 @@ TEST(Sdp, NamesTheCauseOfEachRefusal) {
       {"OPUS", "G722", "no Opus"},
       {"/90000", "/1", "neither H.264 nor VP8"},
       {"m=video", "m=application", "neither audio nor video"},
+      {"m=video", long_section.c_str(), "more than 128 payload types"},
       {"102", "128", "payload type that is not a number from 0 to 127"},
       {"m=video", "m=audio 9 x 111\na=mid:b\na=rtpmap:111 opus/48000/2\nm=video", "more than one audio"}};
   for (const auto& edit : cases) {
