@@ -36,7 +36,7 @@ void parse_input(ByteSpan input) {
               as_bytes("\0\2\xb0\x17\0\1\xc1\0\0\xe0\2\xf0\0\x1b\xe0\2\xf0\0\x0f\xe0\3\xf0\0"sv));
   for (BigEndianReader reader(input, "input"); !reader.empty();) {
     const uint8_t selector = reader.read_integer(1);
-    const uint8_t flags = reader.read_integer(1) & 0x3f;  // Not scrambled.
+    const uint8_t flags = reader.read_integer(1);
     const ByteSpan payload = reader.read_bytes(reader.read_integer(1) % (TS_SIZE - TS_HEADER_SIZE + 1));
     feed_packet(parser, selector & 3, flags, (selector & 4) != 0, payload);
   }

@@ -214,29 +214,31 @@ ControlPlaneTest::OpenResult ControlPlaneTest::open_channel(const ChannelRequest
   return result.value();
 }
 
-ChannelId ControlPlaneTest::start_channel(const std::string& name) {
+ChannelId ControlPlaneTest::start_channel(const std::string& name, StartRetry retry) {
   const Duration end_time = simulation_.get_time() + 5s;
   OpenResult result = open_channel(make_request(name));
-  while (is_open_timeout(result) && simulation_.get_time() < end_time)
+  while (retry == StartRetry::enabled && is_open_timeout(result) && simulation_.get_time() < end_time)
     result = open_channel(make_request(name));
   EXPECT_LE(simulation_.get_time(), end_time);
   if (const Error* error = std::get_if<Error>(&result)) throw std::runtime_error(error->message);
   return std::get<ChannelId>(result);
 }
 
-std::vector<Error> ControlPlaneTest::open_channels(int count) {
+std::vector<Error> ControlPlaneTest::open_channels(int count, StartRetry retry) {
   std::vector<Error> errors;
   int answer_count = 0;
   const Duration end_time = simulation_.get_time() + 8s;
-  const std::function<void(const std::string&)> send_request = [&](const std::string& name) {
-    ingest_->directory->open_channel(make_request(name), {}, [&, name](const OpenResult& result) {
+  const std::function<void(const std::string&, bool)> send_request = [&](const std::string& name,
+                                                                         bool is_first) {
+    ingest_->directory->open_channel(make_request(name), {}, [&, name, is_first](const OpenResult& result) {
       const Error* error = std::get_if<Error>(&result);
-      if (is_open_timeout(result) && simulation_.get_time() < end_time) return send_request(name);
+      const bool may_retry = is_first || (retry == StartRetry::enabled && simulation_.get_time() < end_time);
+      if (is_open_timeout(result) && may_retry) return send_request(name, false);
       ++answer_count;
       if (error != nullptr) errors.push_back(*error);
     });
   };
-  for (int index = 0; index < count; ++index) send_request(fmt::format("channel-{}", opened_count_++));
+  for (int index = 0; index < count; ++index) send_request(fmt::format("channel-{}", opened_count_++), true);
   EXPECT_TRUE(simulation_.run_until([&] { return answer_count == count; }, 10s));
   return errors;
 }

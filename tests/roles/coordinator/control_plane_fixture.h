@@ -41,6 +41,10 @@ struct TestCoordinator {
   std::unique_ptr<Coordinator> coordinator;
 };
 
+/// Whether a start that times out is requested again and again, as a publisher does. That hides a lost
+/// request, so enable it only for a start that the coordinator paces or postpones.
+enum class StartRetry : uint8_t { disabled, enabled };
+
 class ControlPlaneTest : public testing::Test {
  protected:
   using OpenResult = std::variant<ChannelId, Error>;
@@ -66,9 +70,10 @@ class ControlPlaneTest : public testing::Test {
   void wait_for_nodes();
 
   OpenResult open_channel(const ChannelRequest& request, ChannelId lost_incarnation = ChannelId::none);
-  ChannelId start_channel(const std::string& name);
-  /// Opens `count` channels at once, and returns the errors.
-  std::vector<Error> open_channels(int count);
+  ChannelId start_channel(const std::string& name, StartRetry retry = StartRetry::disabled);
+  /// Opens `count` channels at once, and returns the errors. Without `retry`, each is requested at most
+  /// twice.
+  std::vector<Error> open_channels(int count, StartRetry retry = StartRetry::disabled);
   nlohmann::json get_status(const std::string& channel_selector = "");
 
   const Directory& get_view() const { return *ingest_->directory; }

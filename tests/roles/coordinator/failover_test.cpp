@@ -272,7 +272,7 @@ TEST_F(FailoverTest, ErasedStoreIsRestoredFromTheNodes) {
 
 TEST_F(FailoverTest, RolledBackStoreReusesNoChannelId) {
   const MemoryStoreState old_state = store_state_;
-  ASSERT_TRUE(open_channels(700).empty());
+  ASSERT_TRUE(open_channels(700, StartRetry::enabled).empty());
   simulation_.run_for(1s);
   channels_ = {*get_view().get_channels().rbegin()};
   restart_coordinators(old_state);

@@ -34,11 +34,11 @@ class OverloadTest : public ControlPlaneTest {
     for (TestNode* node : limited) node->load.queueing_delay = delay;
   }
 
-  void start_loaded_cluster(int merger_count, int channel_count) {
+  void start_loaded_cluster(int merger_count, int channel_count, StartRetry retry = StartRetry::disabled) {
     start_cluster(merger_count);
     limited = mergers_;
     start_load_model();
-    ASSERT_TRUE(open_channels(channel_count).empty());
+    ASSERT_TRUE(open_channels(channel_count, retry).empty());
   }
 
   std::vector<ChannelId> list_live_channels() const {
@@ -56,7 +56,9 @@ class OverloadTest : public ControlPlaneTest {
   std::optional<PeriodicTimer> timer;
 };
 
-TEST_F(OverloadTest, BurstOnHealthyNodesIsAdmittedWithinTheOpenTimeout) { start_loaded_cluster(3, 500); }
+TEST_F(OverloadTest, BurstOnHealthyNodesIsAdmittedWithinTheOpenTimeout) {
+  start_loaded_cluster(3, 500, StartRetry::enabled);
+}
 
 TEST(LoadSignalTest, PausesOverloadOnlyALoopWithoutIdleTime) {
   for (const bool has_idle_time : {true, false}) {
@@ -381,7 +383,7 @@ TEST_F(BandwidthShareTest, BriefLowEstimatePostponesAStartWithoutRefusingIt) {
   set_throughput(9, 8);
   timer.emplace(ingest_->host, 2s,
                 [this] { mergers_[0]->load = mergers_[1]->load = mergers_[2]->load = {}; });
-  start_channel("news");
+  start_channel("news", StartRetry::enabled);
   EXPECT_EQ(mergers_[0]->load.disk.throughput, DiskThroughput{});
 }
 

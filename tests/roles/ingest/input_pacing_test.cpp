@@ -95,6 +95,10 @@ TEST_F(InputPacingTest, WithoutCoordinatorLowestChannelsAreSuspendedAndTheOthers
           publishers[index].get_buffered_size() / published.front().payload.size();
       tolerated_backlog = std::max<Duration>(tolerated_backlog, 10ms * unacknowledged_count);
     }
+    // The cutoff falls in the update at 2.4 s or in that at 2.5 s, depending on the phase of the batches.
+    if (time == 2400ms) {
+      EXPECT_EQ(suspension_count, 0);
+    }
     run_merger(300, 10ms);
   }
   EXPECT_GE(tolerated_backlog / 1ms, 1250);

@@ -46,13 +46,23 @@ TEST_F(DiskAdmissionTest, SimultaneousStartsDoNotOverloadIdleDisks) {
   plan.cluster.disk.bytes_per_second = 10'000'000;
   for (WorkloadOptions& workload : plan.workloads) {
     workload.request.rates.video.kbps = 2500;
-    // The watched channel must be among the admitted ones.
-    workload.start_delay = &workload == &plan.workloads.front() ? 0ms : 10ms;
+    workload.start_delay = 0s;
+    workload.has_live_viewer = true;
   }
   start_run();
   run_for(5s);
   EXPECT_GE(expect_no_suspension(), 6);
-  expect_live_viewer(1s);
+  // Any of the channels may be among the admitted ones.
+  for (const ChannelWorkload& workload : run->get_workloads()) {
+    if (workload.get_incarnation_count() == 0) continue;
+    SCOPED_TRACE(workload.get_service().name);
+    const auto& viewers = workload.get_viewers();
+    const auto viewer = std::ranges::find(viewers, false, &ChannelWorkload::ViewerRecord::is_pinned);
+    ASSERT_NE(viewer, viewers.end());
+    EXPECT_FALSE(viewer->is_finished);
+    EXPECT_GT(viewer->last_bundle_time, run->get_simulation().get_time() - 100ms);
+    EXPECT_LT(viewer->longest_gap / 1ms, 1000);
+  }
 }
 
 TEST_F(DiskAdmissionTest, FullClusterRepairsTheReplicasOfAFailedMerger) {

@@ -14,6 +14,8 @@ struct PoolLoad {
   Duration undeclared_cpu{};
   /// If not empty, each processor has a machine of its own, where work takes longer by one of these.
   std::vector<double> cost_factors;
+  /// How many of the channels do not fit. Any of them may be the refused ones.
+  int refused_count = 0;
 };
 
 /// Processors of two cores carry as many channels as admission allows.
@@ -29,18 +31,19 @@ class FullPoolTest : public ScriptedRunTest, public testing::WithParamInterface<
     plan.cluster.node_counts[Role::video_processor] = load.node_count;
     plan.workloads.front().request.languages = {"es"};
     plan.workloads.front().source.keyframe_interval = 2s;
+    plan.workloads.front().may_be_refused = load.refused_count != 0;
     plan.workloads.resize(load.channel_count, plan.workloads.front());
-    for (int index = 1; index < load.channel_count; ++index) {
+    for (int index = 1; index < load.channel_count; ++index)
       plan.workloads[index].request.name += std::to_string(index);
-      // A channel that does not fit starts when the first ones have ended, so it must not be one of those.
-      plan.workloads[index].start_delay = 2ms * index;
-    }
     start_run();
   }
 
   void expect_no_fallback(Duration max_gap) {
     finish_run();
+    EXPECT_EQ(std::ranges::count_if(run->get_workloads(), &ChannelWorkload::is_refused),
+              GetParam().refused_count);
     for (const ChannelWorkload& workload : run->get_workloads()) {
+      if (workload.is_refused()) continue;
       ASSERT_FALSE(workload.get_viewers().empty());
       EXPECT_EQ(workload.get_viewers().front().raw_bundle_count, 0);
       EXPECT_LT(workload.get_viewers().front().longest_gap / 1ms, max_gap / 1ms);
@@ -68,7 +71,7 @@ INSTANTIATE_TEST_SUITE_P(
         PoolLoad{"LargeLanes", 12, 4, {.cpu = 150ms, .decode_cpu = 1ms}},
         PoolLoad{"SmallLanes", 12, 17, {.cpu = 40ms, .decode_cpu = 200us}},
         PoolLoad{"DedicatedMachines", 23, 8, {.cpu = 150ms, .decode_cpu = 1ms}, 0ms, {1.06, 1.08, 1.1}},
-        PoolLoad{"WholeTracks", 4, 36, {.cpu = 5ms, .delay = 145ms, .decode_cpu = 10us}}),
+        PoolLoad{"WholeTracks", 4, 36, {.cpu = 5ms, .delay = 145ms, .decode_cpu = 10us}, 0ms, {}, 2}),
     [](const auto& test) { return test.param.name; });
 
 /// After a failure the pool has enough time in total, but its fullest processors do not.

@@ -35,7 +35,7 @@ TEST_F(AdmissionTest, BurstCannotOvercommitAndLeavesOneNodeFree) {
 
 TEST_F(AdmissionTest, TrackLimitKeepsOneNodeFree) {
   start_with_video_pool(2, 4, 50us, 450);
-  const std::vector<Error> errors = open_channels(451);
+  const std::vector<Error> errors = open_channels(451, StartRetry::enabled);
   ASSERT_EQ(errors.size(), 1);
   EXPECT_THAT(errors.front().message, HasSubstr("video processor tracks exhausted"));
 }
@@ -126,7 +126,7 @@ TEST_F(AdmissionTest, ExhaustedPoolWithdrawsTheStart) {
 TEST_F(AdmissionTest, StartOnAPausedMergerIsPlacedAgainUnderANewId) {
   start_cluster(4);
   mergers_[1]->host.pause();
-  const ChannelId id = start_channel("news");
+  const ChannelId id = start_channel("news", StartRetry::enabled);
   EXPECT_EQ(id, ChannelId{2});
   EXPECT_EQ(count_replicas(*mergers_[1]), 0);
   EXPECT_TRUE(get_view().is_channel_removed(ChannelId{1}));

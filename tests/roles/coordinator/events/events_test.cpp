@@ -35,7 +35,7 @@ class EventsTest : public ControlPlaneTest {
 TEST_F(EventsTest, EachChangeIsAnnouncedOnceAcrossFailovers) {
   constexpr size_t channel_count = ChannelMonitor::max_write_count + 10;
   start_cluster(12);
-  ASSERT_THAT(open_channels(channel_count), IsEmpty());
+  ASSERT_THAT(open_channels(channel_count, StartRetry::enabled), IsEmpty());
   output_activity_.fallback_reason = FallbackReason::no_processor;
   simulation_.run_for(2s);
   replace_leader();

@@ -15,7 +15,7 @@ class MoveBudgetTest : public ControlPlaneTest {
 
   void SetUp() override {
     start_cluster(30);
-    ASSERT_TRUE(open_channels(channel_count).empty());
+    ASSERT_TRUE(open_channels(channel_count, StartRetry::enabled).empty());
     simulation_.run_for(20s);
   }
 

@@ -6,9 +6,9 @@ namespace {
 
 class PlacementTest : public ControlPlaneTest {
  protected:
-  void start_with_channels(int merger_count, int channel_count) {
+  void start_with_channels(int merger_count, int channel_count, StartRetry retry = StartRetry::disabled) {
     start_cluster(merger_count);
-    ASSERT_TRUE(open_channels(channel_count).empty());
+    ASSERT_TRUE(open_channels(channel_count, retry).empty());
     simulation_.run_for(4s);
   }
 
@@ -53,7 +53,7 @@ TEST_F(PlacementTest, LeaderIsInTheZoneOfItsIngestUnlessThatIsBusier) {
 }
 
 TEST_F(PlacementTest, LargeClusterIsBalancedAndLocal) {
-  start_with_channels(60, 2000);
+  start_with_channels(60, 2000, StartRetry::enabled);
   expect_three_zones();
   std::map<NodeId, std::set<NodeId>> members;
   for (const auto& [id, channel] : get_view().get_channels()) {
@@ -132,7 +132,7 @@ TEST_F(PlacementTest, SilentMergerIsReplacedWithinThreeSecondsByAllMergersOfItsZ
 }
 
 TEST_F(PlacementTest, RepairOverflowsTheOnlyMergerOfAZoneAndReturnsLater) {
-  start_with_channels(6, 200);
+  start_with_channels(6, 200, StartRetry::enabled);
   const size_t count_before = count_replicas(*mergers_[3]);
   kill_node(*mergers_[0]);
   simulation_.run_for(3s);
