@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <optional>
 
 #include "adapters/stage/external_protocol.h"
 #include "base/core/timing.h"
@@ -29,6 +30,14 @@ bool is_valid_kind(const std::string& kind) {
          kind.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_-") == std::string::npos;
 }
 
+/// WNOWAIT keeps the process id reserved until kill_process has used it.
+std::optional<siginfo_t> find_exit(pid_t process_id) {
+  siginfo_t info{};
+  if (waitid(P_PID, process_id, &info, WEXITED | WNOHANG | WNOWAIT) != 0 || info.si_pid == 0)
+    return std::nullopt;
+  return info;
+}
+
 }  // namespace
 
 std::pair<UniqueDescriptor, UniqueDescriptor> create_program_sockets() {
@@ -43,13 +52,10 @@ std::pair<UniqueDescriptor, UniqueDescriptor> create_program_sockets() {
 StageProgram::~StageProgram() { launcher_.kill_process(process_id_); }
 
 std::string StageProgram::describe_exit() const {
-  // WNOWAIT keeps the process id reserved until kill_process has used it.
-  siginfo_t info{};
-  if (waitid(P_PID, process_id_, &info, WEXITED | WNOHANG | WNOWAIT) != 0 || info.si_pid == 0) {
-    return "closed its standard output";
-  }
-  if (info.si_code == CLD_EXITED) return fmt::format("exited with status {}", info.si_status);
-  return fmt::format("was killed by signal {}", info.si_status);
+  const std::optional<siginfo_t> info = find_exit(process_id_);
+  if (!info) return "closed its standard output";
+  if (info->si_code == CLD_EXITED) return fmt::format("exited with status {}", info->si_status);
+  return fmt::format("was killed by signal {}", info->si_status);
 }
 
 ProgramLauncher::ProgramLauncher(Runtime& runtime, Poller& poller,
@@ -81,7 +87,8 @@ std::unique_ptr<StageProgram> ProgramLauncher::start_program(const std::string& 
     spare_timer_->start_at(runtime_.now() + spare_start_delay);
     if (std::unique_ptr<StageProgram> spare = std::move(found->second)) {
       pollfd exit_request{.fd = spare->get_socket()};
-      if (poll(&exit_request, 1, 0) == 0) return spare;
+      // A child of the program can keep the socket open after its exit.
+      if (poll(&exit_request, 1, 0) == 0 && !find_exit(spare->get_process_id())) return spare;
     }
   }
   return start_executable(find_program(kind));
