@@ -51,7 +51,6 @@ add_scenario_test(ingest_faults 4 SIMULATED)
 add_scenario_test(merger_replacement 12 SIMULATED)
 add_scenario_test(overload 16 SIMULATED SERIAL)
 add_scenario_test(planned_moves 12 SIMULATED)
-add_scenario_test(rebalance 24 SIMULATED SERIAL)
 add_scenario_test(slow_disks 6 SIMULATED)
 add_scenario_test(slow_startup 3 SIMULATED)
 add_scenario_test(slow_translation 3 SIMULATED)
@@ -66,11 +65,13 @@ add_scenario_test(merger_churn 8 SIMULATED SERIAL DISK)
 add_scenario_test(coordinator_faults 8)
 add_scenario_test(full_disks 4)
 add_scenario_test(translation_failure 12)
+# Its simulated version takes over 10 CPU minutes on one thread.
+add_scenario_test(rebalance 24 SERIAL)
 # Its simulated version exceeds an added delay of 2 s, which is a known issue.
 add_scenario_test(lagging_quorum 12)
 
 # COST starts the longest first.
-set_tests_properties(simulation.merger_churn simulation.merger_replacement simulation.rebalance simulation.stale_worker
+set_tests_properties(simulation.merger_churn simulation.merger_replacement simulation.stale_worker
                      PROPERTIES COST 100)
 
 add_test(NAME scenario.brief_contention
