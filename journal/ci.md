@@ -19,6 +19,7 @@ All figures below come from a machine with a load average of 60 to 180, in one r
 - **A precompiled header** with the standard library, spdlog, fmt, Boost.PFR and Abseil gained nothing: three files took 5.9, 6.7 and 14.9 CPU s without it, and 6.6, 6.9
   and 14.6 with it. The flags are unchanged.
 - **The three configurations' tests side by side** were not tried. Each has real processes with deadlines, and CTest cannot share cores between runs.
+- **Sanitized cluster tests beside lint and the unit tests** failed twice in one run, while the host stole up to 61% of a saturated machine. They now run afterwards.
 - **Other work beside the real-time tests** would save minutes, but a full machine [loses more time to its host](contention.md).
 - **Simulated scenarios need memory.** Each simulated disk held its own copy of every payload, so a run took ten times its source bytes: 4.3 GB for `constant_delay`, and 20 GB for
   `lagging_quorum`. Five runs of that exhausted 128 GB. Simulated disks now share equal payloads. A second reader (a model) rejected running `merger_churn` and `rebalance` at a quarter of their
