@@ -296,6 +296,9 @@ def decode_message(frame: bytes) -> ServerMessage | None:
             message = SalvageAvailable()
         case 1, 26:
             message = BundlesSkipped(*reader.read_fields("<QQ"))
+        case 1, 29:
+            reader.read_integer("<q")  # PublishRetention, which a client may ignore.
+            message = None
         case 1, 30:
             message = ChannelDescription(
                 reader.read_string(), reader.read_string(),
