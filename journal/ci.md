@@ -8,7 +8,7 @@ All figures below come from a machine with a load average of 60 to 180, in one r
 | Change | Gain by itself |
 | --- | --- |
 | 23 real scenarios run in simulated time, with all their limits, beside the other tests | About 850 s less of real-time tests, computed from their durations. They cost about 550 CPU s |
-| A real-time test is pinned to 1.5 times its declared cores, instead of all sharing 32 cores with 16 declared | A quarter of the rest, computed. All but `audit.fleet` passed on three shared cores, so the margin is ample |
+| A real-time test is pinned to twice its declared cores, instead of all sharing 32 cores with 16 declared | No time. With 1.5 times, three tests lacked CPU time while the host stole about half of it |
 | Firefox's five copies of the browser tests run only in `full` | About 30 s, computed from Chromium's durations |
 | clang-tidy's results are cached by content | The scan of all includes takes 18 CPU s, and a whole run about 16 CPU s for each of 750 files |
 | TSan omits 13 single-threaded components and the simulator's seeds | Not measured. They are a third of the release tests' time |

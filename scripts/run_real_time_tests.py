@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 # A test gets this many times the cores that it declares. See journal/ci.md.
-CORE_MARGIN = 1.5
+CORE_MARGIN = 2
 ISOLATE = Path(__file__).with_name("isolate.sh")
 
 
