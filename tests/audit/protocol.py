@@ -265,7 +265,7 @@ class BodyReader:
 
 
 def decode_message(frame: bytes) -> ServerMessage | None:
-    """Returns None for a Heartbeat. Raises an exception for anything that the document does not define."""
+    """Returns None for an ignorable message. Raises an exception for an undocumented one."""
     body_size, version, message_type = FRAME_HEADER.unpack_from(frame)
     reader = BodyReader(frame[FRAME_HEADER.size:])
     message: ServerMessage | None
