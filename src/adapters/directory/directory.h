@@ -7,6 +7,7 @@
 #include "base/core/token_verdict.h"
 #include "protocol/client/client_messages.h"
 #include "protocol/peer/activity_messages.h"
+#include "protocol/peer/takeover_messages.h"
 #include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
@@ -93,6 +94,8 @@ class Directory {
   virtual void withdraw_report(ChannelId channel) = 0;
   /// Sends ReportTimelineEnd once, if a coordinator is reachable.
   virtual void report_timeline_end(ChannelId /*channel*/, const TimelineEnd& /*end*/) {}
+  /// Sends `request` once, if a coordinator is reachable.
+  virtual void request_takeover(const RequestTakeover& /*request*/) {}
   /// Asks the coordinator to mark this node as draining.
   virtual void announce_drain() = 0;
 

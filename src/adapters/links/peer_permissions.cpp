@@ -7,6 +7,7 @@
 #include "protocol/peer/handover_messages.h"
 #include "protocol/peer/lease_messages.h"
 #include "protocol/peer/replication_messages.h"
+#include "protocol/peer/takeover_messages.h"
 
 namespace tracksplit {
 namespace {
@@ -26,6 +27,8 @@ bool may_send(Role role, MessageType type) {
     case EndInput::type:
     case SuspendInput::type:
     case InputDeferred::type:
+    case RequestTakeover::type:
+    case IngestSealed::type:
     case InterruptedSession::type:
     case CarriedUnits::type:
       return role == Role::ingest;

@@ -21,6 +21,8 @@ struct VideoRelease {
   /// Of the last unit of each source on which the bundle depends.
   PerSource<std::optional<ArrivalStamp>> arrivals;
   SourceTime last_packet_timestamp;
+  /// See VideoPart.
+  std::vector<LostRange> losses;
 };
 
 struct AudioRelease {

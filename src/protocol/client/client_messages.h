@@ -3,6 +3,7 @@
 // The public protocol of publishers and viewers, specified in docs/integrating/protocol.md.
 
 #include "base/core/bundle.h"
+#include "base/core/generation.h"
 #include "base/core/rendition_index.h"
 #include "base/wire/error_message.h"
 
@@ -234,6 +235,12 @@ struct Bundle {
   BundleVideo video;
 
   bool operator==(const Bundle&) const = default;
+};
+
+/// The output skips these acknowledged units. It precedes the viewer's first bundle after their start.
+struct UnitsLost {
+  static constexpr MessageType type = 43;
+  std::vector<LostRange> ranges;
 };
 
 /// Precedes WatchEnded if the output stops early; its remaining units are at first_salvage_bundle.

@@ -167,6 +167,8 @@ struct Subscribe {
   std::optional<BundleIndex> end_bundle;
   /// Optional, by output: the subscriber has the parts before this bundle. The lowest is `first_bundle`.
   std::vector<BundleIndex> next_bundles;
+  /// Starts at a retained join point at or before `first_bundle`, if there is one.
+  bool starts_at_join_point = false;
 };
 
 /// The viewers that a live subscription serves, also through relays. Sent when that number has changed, at
@@ -192,6 +194,9 @@ struct SubscribeAccepted {
   /// until the edge has reached it, or a bundle that is not due.
   BundleIndex backlog_end = 0;
   Duration playout_delay{};
+  /// The log's committed lossy takeovers, the oldest first. A takeover closes the subscription. Unless this
+  /// is empty, the message also precedes a refusal or a wait.
+  std::vector<OutputCut> cuts;
 };
 
 /// From a merger: the subscription has all the committed bundles that this merger holds.
@@ -238,6 +243,8 @@ struct VideoPartOf {
   bool is_private = false;
   /// Set if the channel has a delay. Without it, the delay counts from the receipt of this part.
   std::optional<SentArrival> arrival;
+  /// The lost ranges that start at or before this bundle, and that no earlier bundle has named.
+  std::vector<LostRange> losses;
   Body body;
 };
 using VideoPart = VideoPartOf<BundleVideo>;
@@ -289,6 +296,8 @@ struct OutputEnded {
   /// If this log has more units and omits the last ones, it is the index after the extension.
   BundleIndex last_resumable_bundle = 0;
   std::optional<UnverifiedEnd> unverified_end;
+  /// The lost ranges that no bundle has named.
+  std::vector<LostRange> losses;
 };
 
 }  // namespace tracksplit

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/core/channel_config.h"
+#include "base/core/generation.h"
 #include "base/core/parameter_change.h"
 #include "protocol/peer/disk_load.h"
 #include "protocol/peer/link_messages.h"
@@ -56,6 +57,8 @@ struct NodeEntry {
   bool is_avoided = false;
   /// Its peer_protocol_version; the default is that of the formats that did not store it.
   uint16_t protocol_version = 2;
+  /// Mergers: random and nonzero for each process.
+  uint64_t boot_id = 0;
 
   bool operator==(const NodeEntry&) const = default;
 };
@@ -93,6 +96,43 @@ struct TimelineEnd {
     for (const uint64_t id : other.replaced_session_ids) add_replaced_session(id);
   }
   bool operator==(const TimelineEnd&) const = default;
+};
+
+struct GenerationVoter {
+  NodeId id = NodeId::none;
+  /// NodeEntry::boot_id when the generation was created. That process has forgotten nothing of the
+  /// generation, so it votes in it without the restart rule.
+  uint64_t boot_id = 0;
+
+  bool operator==(const GenerationVoter&) const = default;
+};
+
+/// A forced takeover. In the same change, the coordinator increases ChannelEntry::placement_version, sets
+/// `replicas` to `voters`, and moves all other holders to `retiring`. The takeover has ended when a leader
+/// reports a term of this generation. If the recovery leader fails before that, only a further one helps.
+struct GenerationEntry {
+  static constexpr size_t base_field_count = 8;
+  /// See OutputCut::generation. It is taken from the counter of channel ids, and has no entry.
+  ChannelId id = ChannelId::none;
+  /// From make_first_term, with a number above that of every term that a node has reported.
+  Term term{};
+  /// The first is the recovery leader. It fetches the most current log if it does not hold it.
+  std::vector<GenerationVoter> voters;
+  /// ChannelEntry::placement_version after the change.
+  uint32_t placement_version = 0;
+  /// The holders that the coordinator does not hear from. A lossy takeover does not await their answers.
+  std::vector<NodeId> silent_mergers;
+  /// The ingest that has requested the takeover. Its IngestSealed permits a lossy one. Without that, the
+  /// recovery leader waits until the takeover is lossless, or every voter has answered or is lost, or the
+  /// most current log has the end of the stream.
+  NodeId ingest = NodeId::none;
+  /// A leader has reported that the generation's record is committed.
+  bool is_established = false;
+  /// See RequestTakeover::is_log_behind. No cursor of an earlier generation stays valid.
+  bool is_log_behind = false;
+
+  NodeId get_recovery_leader() const { return voters.front().id; }
+  bool operator==(const GenerationEntry&) const = default;
 };
 
 struct ChannelEntry {
@@ -167,7 +207,13 @@ struct ChannelEntry {
   TimelineEnd acknowledged_end;
   /// Where backups wait to take over. With `unconfirmed_predecessor`: those that may still reach its leader.
   std::vector<NodeId> backup_ingests;
+  /// The takeovers, the oldest first. Mergers need `voters` from the last established one on.
+  std::vector<GenerationEntry> generations;
+  /// The end of the latest lost range that an event has announced.
+  std::optional<SourceTime> announced_loss_end;
 
+  /// The first term of the latest generation. Ingests accept no progress of a lower term.
+  Term get_generation_term() const { return generations.empty() ? Term{} : generations.back().term; }
   /// Whether a viewer of `earlier`, an incarnation of the same name, can move here without a step back in
   /// time.
   bool is_continuation_of(ChannelId earlier) const { return timeline_start <= earlier && earlier < id; }
@@ -197,6 +243,20 @@ struct OrphanReport {
   bool has_quorum = false;
 
   auto operator<=>(const OrphanReport&) const = default;
+};
+
+/// The state of a replica that has had no leader for a while.
+struct ReplicaReport {
+  Term last_term{};
+  LogIndex last_index{};
+  /// The replica has completed the restart rule, or needs none.
+  bool is_trusted = false;
+  /// It is the recovery leader of the generation of ChannelReport::term, and still works on that takeover.
+  bool is_taking_over = false;
+  /// The replica's log has the EndRecord, so a takeover from it loses no unit.
+  bool has_stream_end = false;
+
+  auto operator<=>(const ReplicaReport&) const = default;
 };
 
 enum class BlockKind : uint8_t {
@@ -266,6 +326,12 @@ struct ChannelReport {
   std::string end_reason;
   /// With timeline_limit, the value for the entry.
   std::vector<NodeId> backup_ingests;
+  /// If set, the sender does not lead, and the fields after `term` are unused.
+  std::optional<ReplicaReport> replica;
+  /// GenerationRecord::is_lossless of the generation of `term`.
+  bool is_takeover_lossless = false;
+  /// Of the log's latest LossRecords, the oldest first.
+  std::vector<LostRange> losses;
 
   bool operator==(const ChannelReport&) const = default;
 };

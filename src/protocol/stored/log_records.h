@@ -172,13 +172,34 @@ struct ArrivalRecord {
   Duration shift{};
 };
 
+/// The first entry of a generation after zero. Like a Membership, it is in force once it is appended.
+struct GenerationRecord {
+  static constexpr size_t base_field_count = 4;
+  /// Only `generation` is set if the takeover is lossless.
+  OutputCut cut;
+  Membership membership;
+  /// The log holds every entry that an earlier generation has committed, or can still commit.
+  bool is_lossless = false;
+  /// Up to this entry, the log's previous generation has committed no different one.
+  LogIndex shared_index{};
+};
+
+/// No reachable node holds the acknowledged units of each source from its next sequence number up to
+/// `end_sequence`. It is no gap: GapRecords follow where they are needed.
+struct LossRecord {
+  static constexpr size_t base_field_count = 2;
+  PerSource<uint64_t> end_sequence;
+  /// One for each source that has lost units.
+  std::vector<LostRange> ranges;
+};
+
 /// The order of alternatives is part of the stored format: add new ones at the end. A record of a later
 /// release is stored and replicated, and has no effect.
 using Record =
     std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord, TimestampOffsetRecord,
                  UnitRecord, RejectionRecord, GapRecord, GrantRecord, DecisionRecord, EndRecord,
                  BarrierRecord, UnknownAlternative, CandidateRecord, SuspensionRecord, PauseRecord,
-                 RetainedFrameRecord, VideoRestartRecord, ArrivalRecord>;
+                 RetainedFrameRecord, VideoRestartRecord, ArrivalRecord, GenerationRecord, LossRecord>;
 
 struct LogEntry {
   Term term{};
@@ -187,7 +208,8 @@ struct LogEntry {
   /// Structural entries are indexed in memory for the whole retained log.
   bool is_structural() const {
     return std::holds_alternative<TermStartRecord>(record) || std::holds_alternative<Membership>(record) ||
-           std::holds_alternative<CheckpointRecord>(record);
+           std::holds_alternative<CheckpointRecord>(record) ||
+           std::holds_alternative<GenerationRecord>(record);
   }
 };
 

@@ -187,7 +187,7 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
     std::optional<SentArrival> arrival;
     if (max_viewer_delay_ > 0us) arrival = arrivals_.describe_arrival(*video);
     link.send(VideoPartOf<const BundleVideo*>{
-        subscription.stream, video->bundle, video->is_join_point, video->is_private, arrival,
+        subscription.stream, video->bundle, video->is_join_point, video->is_private, arrival, video->losses,
         video->held_picture.frames.empty() ? &video->video : &video->held_picture});
   } else {
     send_end(subscription, {.is_interrupted = std::get<EndRelease>(release).is_interrupted});

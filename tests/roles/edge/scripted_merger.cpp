@@ -80,7 +80,12 @@ void ScriptedMerger::send_live_salvage(Link& link, const Subscribe& request) {
   const bool is_tail = first >= SalvageTailId::first_bundle;
   const auto [origin, bundle_count] = is_tail ? LiveSalvageId{0, 1} : LiveSalvageId::decode_index(first);
   for (BundleIndex index = first; index < first + bundle_count; ++index) {
-    link.send(VideoPart{stream, index, true, false, std::nullopt,
+    link.send(VideoPart{stream,
+                        index,
+                        true,
+                        false,
+                        std::nullopt,
+                        {},
                         ScriptedChannel::make_bundle(stream.channel, index, 0).video});
     for (size_t output = 0; output < ScriptedChannel::languages.size(); ++output) {
       link.send(AudioPart{stream, index, static_cast<uint8_t>(output),
@@ -129,8 +134,13 @@ bool ScriptedMerger::send_parts(Subscription& subscription) {
         const ClockReading now{ClockId{to_integer(id_)}, runtime_.now().time_since_epoch()};
         SentArrival arrival{.send_time = now};
         arrival.arrival.units.video = {now.unix_time + channel.hold_time - subscription.playout_delay};
-        link->send(VideoPart{stream, subscription.next_video++, index % ScriptedChannel::join_interval == 0,
-                             channel.is_private, arrival, bundle.video});
+        link->send(VideoPart{stream,
+                             subscription.next_video++,
+                             index % ScriptedChannel::join_interval == 0,
+                             channel.is_private,
+                             arrival,
+                             {},
+                             bundle.video});
       }
       link->send(AudioPart{stream, index, static_cast<uint8_t>(output), bundle.audio});
     }
