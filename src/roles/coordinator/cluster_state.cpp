@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "adapters/directory/incarnations.h"
 #include "adapters/stage/media_stage_configs.h"
 #include "base/core/channel_settings.h"
 #include "base/core/check.h"
@@ -138,8 +137,12 @@ void ClusterState::remove_node(NodeId id) {
   changed_nodes_.insert(id);
 }
 
+ChannelId ClusterState::allocate_channel_id() {
+  return std::exchange(next_channel_id_, ChannelId{to_integer(next_channel_id_) + 1});
+}
+
 ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<NodeId> replicas) {
-  const ChannelId id = std::exchange(next_channel_id_, ChannelId{to_integer(next_channel_id_) + 1});
+  const ChannelId id = allocate_channel_id();
   bool has_per_language_captions = false;
   std::vector<std::string> source_caption_outputs;
   for (const OutputConfig& output : config.outputs) {
@@ -153,7 +156,6 @@ ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<Nod
       config.request.format == MediaFormat::h264_aac && policy_.publish_pipeline &&
       lacks_video_privacy(policy_.pipelines, get_effective_settings(config).pipeline,
                           *policy_.publish_pipeline);
-  const bool has_two_voters = replicas.size() < replication_factor;
   put_channel({.id = id,
                .name = config.request.name,
                .placement_version = 1,
@@ -163,7 +165,6 @@ ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<Nod
                .is_stopped = view_.get_blocks().contains({BlockKind::channel, config.request.name}),
                .source_language = config.source_language,
                .has_per_language_captions = has_per_language_captions,
-               .has_two_voters = has_two_voters,
                .source_caption_outputs = std::move(source_caption_outputs),
                .is_privacy_exemption = is_privacy_exemption});
   return id;
@@ -173,28 +174,9 @@ void ClusterState::set_channel_state(ChannelId id, ChannelState state) {
   ChannelEntry channel = *view_.find_channel(id);
   const ChannelState previous_state = std::exchange(channel.state, state);
   TRACKSPLIT_CHECK(state >= previous_state);
-  channel.acknowledged_end.merge_from(get_status(id).acknowledged_end);
   put_channel(std::move(channel));
   get_status(id).state_time = now_;
   if (state != previous_state) announce_state(*view_.find_channel(id));
-}
-
-void ClusterState::interrupt_channel(ChannelId id, ChannelState state) {
-  ChannelEntry channel = *view_.find_channel(id);
-  channel.is_interrupted |= channel.state == ChannelState::live;
-  put_channel(std::move(channel));
-  set_channel_state(id, state);
-}
-
-void ClusterState::reserve_salvage_incarnation(ChannelId id) {
-  ChannelEntry channel = *view_.find_channel(id);
-  // Viewers reject an incarnation that is lower than their previous one.
-  if (channel.salvage_incarnation != ChannelId::none ||
-      find_next_incarnation(view_, channel.name, id) != nullptr)
-    return;
-  channel.salvage_incarnation = next_channel_id_;
-  reserve_channel_id(ChannelId{to_integer(channel.salvage_incarnation) + salvage_incarnation_count - 1});
-  put_channel(std::move(channel));
 }
 
 void ClusterState::set_placement(ChannelId id, std::vector<NodeId> replicas, std::vector<NodeId> retiring) {
@@ -311,18 +293,10 @@ void ClusterState::record_event(ClusterEvent event) const {
 
 void ClusterState::announce_state(const ChannelEntry& channel) const {
   if (channel.state == ChannelState::live) {
-    const auto& channels = view_.get_channels();
-    const bool has_live_predecessor = std::any_of(
-        channels.lower_bound(channel.timeline_start), channels.find(channel.id), [&](const auto& item) {
-          return item.second.name == channel.name && item.second.state == ChannelState::live;
-        });
-    record_event(has_live_predecessor
-                     ? make_channel_event(event_types::channel_continued, channel, "continues the broadcast")
-                     : make_channel_event(event_types::channel_started, channel, "has started"));
-  } else if (channel.state == ChannelState::ended &&
-             (!channel.is_interrupted || view_.find_channel_by_name(channel.name) == &channel)) {
+    record_event(make_channel_event(event_types::channel_started, channel, "has started"));
+  } else if (channel.state == ChannelState::ended) {
     const char* reason = channel.is_stopped            ? "stopped"
-                         : channel.is_interrupted      ? "interrupted"
+                         : channel.is_log_lost      ? "interrupted"
                          : channel.shed_reason.empty() ? ""
                                                        : "capacity_exhausted";
     record_event(make_channel_event(
@@ -348,9 +322,6 @@ void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
   const bool is_running = channel.state == ChannelState::starting || channel.state == ChannelState::live;
   ReplicaDemand demand = channel.config ? compute_replica_demand(*channel.config) : ReplicaDemand{};
   if (!is_running) demand.kbps = demand.weight = 0;
-  // An interrupted channel reserves no disk space, because its successor reserves it: on a full disk, old
-  // entries expire as fast as new ones arrive.
-  if (channel.is_interrupted) demand.disk_bytes = 0;
 
   const auto reserve_capacity = [&](NodeId merger) -> MergerUsage& {
     MergerUsage& usage = node_statuses_[merger].usage;

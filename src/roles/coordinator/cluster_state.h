@@ -87,9 +87,10 @@ struct ChannelStatus {
   Instant placement_time;
   /// Until then, a leader other than the preferred one is expected to hand over.
   Instant handover_deadline;
-  /// Becomes ChannelEntry::acknowledged_end with the next state, so that a reconnect writes no entry.
-  TimelineEnd acknowledged_end;
 };
+
+/// A vote and the first commit take up to three syncs. With these, a takeover is faster than a failover.
+inline constexpr Duration slow_sync_delay = 200ms;
 
 inline constexpr std::array channel_state_names{"starting", "live", "stopping", "ended"};
 
@@ -132,6 +133,10 @@ class ClusterState {
   void count_start(NodeId node);
   /// The node suspends channels, or its overload has lasted. Only then does load refuse a channel.
   bool is_overloaded(NodeId node) const;
+  /// A report has only the fastest sync of its interval, so one good report does not clear a slow disk.
+  bool has_slow_disk(NodeId merger) const {
+    return now_ < get_status(merger).slow_sync_time + 4 * load_report_interval;
+  }
   bool is_avoided(NodeId id) const {
     const NodeEntry* node = view_.find_node(id);
     return node != nullptr && node->is_avoided;
@@ -147,11 +152,9 @@ class ClusterState {
   ChannelId add_channel(const ChannelConfig& config, std::vector<NodeId> replicas);
   /// For the fields that have no method of their own.
   void put_channel(ChannelEntry channel);
+  /// Returns an id that no channel or generation has.
+  ChannelId allocate_channel_id();
   void set_channel_state(ChannelId id, ChannelState state);
-  /// Like set_channel_state, but a live broadcast may continue in a later incarnation.
-  void interrupt_channel(ChannelId id, ChannelState state);
-  /// Sets ChannelEntry::salvage_incarnation, unless `id` already has one or a successor.
-  void reserve_salvage_incarnation(ChannelId id);
   /// Also increases the placement version.
   void set_placement(ChannelId id, std::vector<NodeId> replicas, std::vector<NodeId> retiring);
   void remove_channel(ChannelId id);

@@ -1,7 +1,7 @@
 #pragma once
 
 // New channels and optional moves get only a share of a merger's bandwidth. The rest is for repairs,
-// successors and backlogs.
+// takeovers and backlogs.
 
 #include "roles/coordinator/cluster_state.h"
 

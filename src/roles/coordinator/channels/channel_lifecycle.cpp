@@ -2,18 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
-#include "adapters/directory/awaited_broadcast.h"
 #include "adapters/directory/control_link.h"
+#include "adapters/directory/holders.h"
 #include "adapters/directory/operator_settings.h"
 #include "base/core/channel_settings.h"
 #include "base/core/timing.h"
-#include "protocol/peer/operator_end.h"
 #include "roles/coordinator/admission/admission.h"
 #include "roles/coordinator/admission/reservation_change.h"
 #include "roles/coordinator/channels/broadcast_config.h"
-#include "roles/coordinator/channels/parameter_changes.h"
-#include "roles/coordinator/channels/quorum_loss.h"
-#include "roles/coordinator/channels/timeline_handover.h"
 #include "roles/coordinator/placement/connectivity.h"
 #include "roles/coordinator/placement/placement.h"
 
@@ -72,6 +68,26 @@ bool keeps_operator_settings(const ClusterState& state, const ChannelEntry& chan
          replaces_settings(state, channel);
 }
 
+/// Whether the output of the ended `channel` is on a disk, but has no quorum to serve it.
+bool is_output_unavailable(const ClusterState& state, const ChannelEntry& channel) {
+  const std::vector<NodeId> holders = list_remaining_holders(channel, state.get_view().get_nodes());
+  const auto is_running = [&](NodeId merger) { return state.get_status(merger).is_connected; };
+  return std::ranges::count_if(holders, is_running) < std::min<ptrdiff_t>(std::ssize(holders), 2);
+}
+
+/// A new leader starts at the limit unless it can confirm the session, so no timestamp goes back.
+void extend_timeline(ClusterState& state, ChannelEntry channel, const ChannelReport& report) {
+  if (report.timeline_limit <= channel.timeline_limit && report.session_id == channel.session_id &&
+      report.timestamp_offset == channel.timestamp_offset && report.backup_ingests == channel.backup_ingests)
+    return;
+  channel.timeline_limit = std::max(channel.timeline_limit, report.timeline_limit);
+  channel.previous_end.add_replaced_session(std::exchange(channel.session_id, report.session_id));
+  std::erase(channel.previous_end.replaced_session_ids, report.session_id);
+  channel.timestamp_offset = report.timestamp_offset;
+  channel.backup_ingests = report.backup_ingests;
+  state.put_channel(std::move(channel));
+}
+
 }  // namespace
 
 ChannelLifecycle::ChannelLifecycle(ClusterState& state, CoordinatorCounters& counters)
@@ -83,14 +99,10 @@ ChannelLifecycle::ChannelLifecycle(ClusterState& state, CoordinatorCounters& cou
   }
 }
 
-void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId lost_incarnation, NodeId ingest,
-                                    OpenHandler on_open) {
+void ChannelLifecycle::open_channel(const ChannelRequest& request, NodeId ingest, OpenHandler on_open) {
   if (state_.get_view().get_blocks().contains({BlockKind::channel, request.name}))
     return on_open(Error{.code = ErrorCode::unauthorized, .message = stopped_channel_message});
   const ChannelEntry* latest = state_.get_view().find_channel_by_name(request.name);
-  if (latest != nullptr && (latest->id == lost_incarnation || latest->is_continuation_of(lost_incarnation))) {
-    if (auto refusal = check_operator_end(*latest)) return on_open(*refusal);
-  }
   if (const auto start = starts_.find(request.name); start != starts_.end()) {
     if (start->second.handlers.size() >= max_handler_count) {
       return on_open(make_unavailable_error(
@@ -100,8 +112,7 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
     if (ingest != NodeId::none) start->second.ingest = ingest;
     return start->second.handlers.push_back(std::move(on_open));
   }
-  const bool is_live = latest != nullptr && latest->state == ChannelState::live;
-  if (is_live && latest->id != lost_incarnation) {
+  if (latest != nullptr && latest->state == ChannelState::live) {
     const ChannelId id = latest->id;
     // The ingest refuses a request with other settings, or waits for the end of this stream.
     const bool is_takeover = latest->config && !describe_conflict(request, *latest->config);
@@ -114,22 +125,17 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
   }
 
   Start start{
-      .lost_incarnation = lost_incarnation,
-      .is_continuation = lost_incarnation != ChannelId::none || (latest != nullptr && latest->is_interrupted),
       .lacks_latest_config = latest != nullptr && !latest->config && ingest != NodeId::none,
       .ingest = ingest,
       .request_time = state_.now()};
   try {
-    auto [config, unsplit_config] = make_incarnation_config(state_, request, ingest == NodeId::none);
-    start.config = std::move(config);
-    start.unsplit_config = std::move(unsplit_config);
+    start.unsplit_config = make_broadcast_config(state_, request, ingest == NodeId::none);
+    start.config = choose_lanes(*start.unsplit_config, compute_pool_capacity(state_, Source::video), {});
   } catch (const std::invalid_argument& error) {
     return on_open(Error{.code = ErrorCode::invalid_request, .message = error.what()});
   }
   start.handlers.push_back(std::move(on_open));
-  // A broadcast that is under way adds no load, so it does not wait.
-  start.is_continuation ? queued_names_.push_front(request.name) : queued_names_.push_back(request.name);
-  is_pacing_ = is_pacing_ && !start.is_continuation;
+  queued_names_.push_back(request.name);
   starts_.emplace(request.name, std::move(start));
   admit_queued_starts(max_admission_count_per_message);
 }
@@ -143,18 +149,13 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
       if (!report.end_reason.empty() && channel.shed_reason.empty())
         shed_channel(channel.id, report.end_reason);
       state_.set_channel_state(channel.id, ChannelState::ended);
-      if (!report.is_interrupted) end_broadcast(channel);
     }
-    if (!channel.is_interrupted) cancel_successor(channel);
     return;
   }
-  // A successor goes live even if its pool is full, because its predecessor may hold the processors until the
-  // successor interrupts it.
-  if (report.is_started || (report.exhausted_pool && channel.follows_interruption)) {
+  if (report.is_started) {
     state_.set_channel_state(report.channel, report.is_ended ? ChannelState::ended : ChannelState::live);
     ++counters_.admitted_channel_count;
     for (const NodeId merger : channel.replicas) state_.count_start(merger);
-    interrupt_predecessors(channel);
     if (channel.is_stopped) stop_channel(channel.id, stopped_channel_message);
     finish_start(name, report.channel);
   } else if (report.exhausted_pool) {
@@ -166,81 +167,20 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
   admit_queued_starts(max_admission_count_per_message);
 }
 
-void ChannelLifecycle::handle_input_end(ChannelId id) {
-  const ChannelEntry& channel = *state_.get_view().find_channel(id);
-  // A successor that is already starting interrupts it instead.
-  if (channel.state != ChannelState::live || starts_.contains(channel.name)) return;
-  state_.reserve_salvage_incarnation(id);
-  stop_channel(id, "its stream has ended, and its log has no quorum");
-}
-
-// Withdraws a pending successor of `channel`, whose leader has reported and seems to have a quorum. The
-// publisher stays on `channel` and loses no unit.
-void ChannelLifecycle::cancel_successor(const ChannelEntry& channel) {
-  const auto start = starts_.find(channel.name);
-  if (start == starts_.end() || start->second.lost_incarnation != channel.id) return;
-  if (is_leader_overloaded(state_, channel) || is_log_partitioned(state_, channel)) return;
-  // A leader also reports for a second after it has lost its followers, and while they commit too slowly.
-  const auto is_failing = [this](NodeId merger) {
-    if (state_.get_node_state(merger) == NodeState::lost) return true;
-    const NodeStatus& status = state_.get_status(merger);
-    return !status.is_connected || status.is_suspected ||
-           (state_.is_available(merger) && status.was_evacuated);
-  };
-  if (std::ranges::count_if(channel.replicas, is_failing) +
-          std::ranges::count_if(channel.retiring, is_failing) >
-      1)
-    return;
-  cancel_start(channel.name, make_unavailable_error("the previous incarnation has a quorum again"));
-}
-
-void ChannelLifecycle::cancel_start(const std::string& name, const Error& error) {
-  const ChannelEntry& latest = *state_.get_view().find_channel_by_name(name);
-  if (latest.state == ChannelState::starting) withdraw_start(latest.id, error.message);
-  std::erase(queued_names_, name);
-  finish_start(name, error);
-}
-
 AdminReply ChannelLifecycle::end_channel(const std::string& name) {
   const DirectoryView& view = state_.get_view();
   const ChannelEntry* latest = view.find_channel_by_name(name);
   if (latest == nullptr) return {AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)};
-  // A pending successor would continue the broadcast.
-  if (latest->state == ChannelState::starting ? latest->follows_interruption : latest->is_broadcast_running())
-    cancel_start(name, make_operator_end_error());
   if (starts_.contains(name)) return {AdminOutcome::conflict, "the channel is still starting"};
-  if (latest = view.find_channel_by_name(name); latest != nullptr) {
-    // An earlier entry of the name can outlast the latest one.
-    for (const auto& [id, entry] : view.get_channels()) {
-      if (entry.name != name) continue;
-      ChannelEntry channel = entry;
-      channel.is_ended_by_operator = true;
-      channel.is_interrupted &= id != latest->id;
-      state_.put_channel(std::move(channel));
-    }
-    stop_channel(latest->id, "an operator requested it");
+  // An earlier entry of the name can outlast the latest one.
+  for (const auto& [id, entry] : view.get_channels()) {
+    if (entry.name != name) continue;
+    ChannelEntry channel = entry;
+    channel.is_ended_by_operator = true;
+    state_.put_channel(std::move(channel));
   }
+  stop_channel(latest->id, "an operator requested it");
   return {AdminOutcome::ok, fmt::format("channel {:?} is stopping", name)};
-}
-
-void ChannelLifecycle::end_broadcast(const ChannelEntry& channel) {
-  ChannelEntry latest = *state_.get_view().find_channel_by_name(channel.name);
-  if (latest.id != channel.id && std::exchange(latest.follows_interruption, false))
-    state_.put_channel(std::move(latest));
-}
-
-// Predecessors are interrupted only once `successor` has started, so a failed start leaves them running.
-void ChannelLifecycle::interrupt_predecessors(const ChannelEntry& successor) {
-  const auto& channels = state_.get_view().get_channels();
-  for (auto item = channels.lower_bound(successor.timeline_start); item->first < successor.id; ++item) {
-    const ChannelEntry& channel = item->second;
-    if (channel.state != ChannelState::live || channel.name != successor.name) continue;
-    ++counters_.superseded_channel_count;
-    state_.record_event(
-        fmt::format("channel {:?} incarnation={} has no quorum and continues as incarnation={}", channel.name,
-                    to_integer(channel.id), to_integer(successor.id)));
-    state_.interrupt_channel(channel.id, ChannelState::stopping);
-  }
 }
 
 void ChannelLifecycle::stop_channel(ChannelId id, std::string_view reason) {
@@ -287,16 +227,11 @@ void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
       }
     } else if (channel.state == ChannelState::ended) {
       const Duration retention = channel.config ? channel.config->retention : state_.get_policy().retention;
-      // The entry keeps the timeline and the viewers of an interrupted broadcast until the publisher returns.
-      const bool keeps_timeline = channel.is_interrupted && awaits_publisher(state_, channel);
       Duration& unavailable_time = state_.get_status(id).unavailable_time;
-      if (last_copies_.is_output_unavailable(channel)) unavailable_time += elapsed;
-      if (age - unavailable_time >= retention && !keeps_timeline) expired.push_back(id);
+      if (is_output_unavailable(state_, channel)) unavailable_time += elapsed;
+      if (age - unavailable_time >= retention) expired.push_back(id);
     }
-    if (channel.last_copy != NodeId::none || channel.is_log_lost || is_lost(channel.replicas.front()))
-      last_copies_.check_channel(channel);
   }
-  last_copies_.expire_reports();
   for (const ChannelId id : expired) remove_expired_channel(id);
   if (retained.size() > max_expired_entry_count) {
     state_.record_event(
@@ -311,23 +246,10 @@ void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
 
 void ChannelLifecycle::remove_expired_channel(ChannelId id) {
   ChannelEntry expired = *state_.get_view().find_channel(id);
-  const bool ends_broadcast = !expired.is_interrupted && !expired.is_expired;
-  if (keeps_operator_settings(state_, expired)) {
-    expired.is_expired = expired.is_log_lost = true;
-    expired.is_interrupted = false;
-    expired.last_copy = NodeId::none;
-    state_.put_channel(expired);
-  } else {
-    state_.remove_channel(id);
-  }
-  if (!ends_broadcast) return;
-  // The broadcast has ended, so the viewers of a predecessor that remains must not wait for a continuation.
-  const auto& channels = state_.get_view().get_channels();
-  for (auto item = channels.lower_bound(expired.timeline_start); item != channels.lower_bound(id); ++item) {
-    if (item->second.name != expired.name) continue;
-    ChannelEntry predecessor = item->second;
-    if (std::exchange(predecessor.is_interrupted, false)) state_.put_channel(std::move(predecessor));
-  }
+  if (!keeps_operator_settings(state_, expired)) return state_.remove_channel(id);
+  expired.is_expired = expired.is_log_lost = true;
+  expired.generations.clear();
+  state_.put_channel(std::move(expired));
 }
 
 void ChannelLifecycle::admit_queued_starts(size_t max_count) {
@@ -337,8 +259,7 @@ void ChannelLifecycle::admit_queued_starts(size_t max_count) {
          starts_.size() - queued_names_.size() < max_concurrent_start_count) {
     const std::string name = queued_names_[index];
     Start& start = starts_.at(name);
-    const NodeId unmeasured_node =
-        start.is_continuation ? NodeId::none : find_unmeasured_node(state_, start.config, start.ingest);
+    const NodeId unmeasured_node = find_unmeasured_node(state_, start.config, start.ingest);
     if (unmeasured_node != NodeId::none) {
       is_pacing_ = true;
       state_.get_status(unmeasured_node).signal.record_start_delay(state_.now() - start.request_time);
@@ -366,54 +287,22 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
   const ChannelEntry* latest = state_.get_view().find_channel_by_name(start.config.request.name);
   if (start.lacks_latest_config && latest != nullptr && latest->config)
     return make_unavailable_error("the channel's settings have only now been restored");
-  if (!start.is_continuation) {
-    if (auto refusal = check_ingest_capacity(state_, start.ingest)) return refusal;
-  }
+  if (auto refusal = check_ingest_capacity(state_, start.ingest)) return refusal;
   if (start.unsplit_config) {
     start.config.tracks = choose_lanes(*start.unsplit_config, compute_pool_capacity(state_, Source::video),
                                        state_.get_pool_usage(Source::video))
                               .tracks;
   }
-  const ChannelEntry* predecessor = find_predecessor(start);
-  const bool follows_interruption = predecessor != nullptr && predecessor->is_broadcast_running();
-  std::vector<TrackConfig> released_tracks;
-  if (follows_interruption && predecessor->config) {
-    // The predecessor can confirm a change of parameters while this start is queued.
-    inherit_parameters(start.config, *predecessor->config);
-    // The successor takes over the processor reservation.
-    if (predecessor->state == ChannelState::live) released_tracks = predecessor->config->tracks;
-  }
-  if (auto refusal = check_processor_capacity(state_, start.config, released_tracks)) return refusal;
-  auto placement = choose_replicas(state_, compute_replica_demand(start.config), start.ingest,
-                                   follows_interruption ? predecessor : nullptr);
+  if (auto refusal = check_processor_capacity(state_, start.config)) return refusal;
+  auto placement = choose_replicas(state_, compute_replica_demand(start.config), start.ingest);
   if (const Error* refusal = std::get_if<Error>(&placement)) return *refusal;
   start.lacks_latest_config = false;
-  // An ended show can still lose its quorum, and the id of its salvage must precede the next show's.
-  if (predecessor != nullptr || (latest != nullptr && !latest->is_expired))
-    state_.reserve_salvage_incarnation(latest->id);
-  const ChannelId id = state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
-  ChannelEntry channel = *state_.get_view().find_channel(id);
-  if (follows_interruption) channel.priority = predecessor->priority;
+  state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
   for (const auto& [node_id, node] : state_.get_view().get_nodes()) {
     if (node_id == start.ingest || is_processor(node.role)) state_.count_start(node_id);
   }
-  if (predecessor != nullptr) {
-    inherit_timeline(state_, channel, *predecessor);
-    channel.follows_interruption = follows_interruption;
-  } else if (latest == nullptr && start.lost_incarnation != ChannelId::none) {
-    channel.timeline_start = std::min(start.lost_incarnation, id);
-  }
-  state_.put_channel(std::move(channel));
   ++start.attempt_count;
   return std::nullopt;
-}
-
-const ChannelEntry* ChannelLifecycle::find_predecessor(const Start& start) const {
-  const ChannelEntry* latest = state_.get_view().find_channel_by_name(start.config.request.name);
-  if (latest == nullptr) return nullptr;
-  const bool is_named =
-      start.lost_incarnation != ChannelId::none && latest->timeline_start <= start.lost_incarnation;
-  return is_named || latest->state == ChannelState::live || latest->is_interrupted ? latest : nullptr;
 }
 
 void ChannelLifecycle::withdraw_start(ChannelId id, std::string_view reason) {
@@ -434,18 +323,11 @@ void ChannelLifecycle::retry_start(ChannelId id, std::string_view reason) {
   queued_names_.push_front(name);
 }
 
-void ChannelLifecycle::finish_start(const std::string& name, OpenResult result) {
+void ChannelLifecycle::finish_start(const std::string& name, const OpenResult& result) {
   const auto start = starts_.extract(name);
   if (start.empty()) return;
-  if (const Error* error = std::get_if<Error>(&result);
-      error && error->code == ErrorCode::capacity_exhausted) {
-    // A refusal is final for the publisher, so a channel that was already admitted is told to retry instead.
-    if (start.mapped().is_continuation) {
-      result = make_unavailable_error(error->message);
-    } else {
-      ++counters_.refused_channel_count;
-    }
-  }
+  const Error* error = std::get_if<Error>(&result);
+  if (error != nullptr && error->code == ErrorCode::capacity_exhausted) ++counters_.refused_channel_count;
   for (const OpenHandler& handler : start.mapped().handlers) handler(result);
 }
 

@@ -2,7 +2,6 @@
 
 #include <functional>
 
-#include "roles/coordinator/channels/last_copy_selector.h"
 #include "roles/coordinator/cluster_state.h"
 #include "roles/coordinator/coordinator_counters.h"
 
@@ -18,16 +17,10 @@ class ChannelLifecycle {
   ChannelLifecycle(ClusterState& state, CoordinatorCounters& counters);
 
   /// `ingest` is none for an operator's request.
-  void open_channel(const ChannelRequest& request, ChannelId lost_incarnation, NodeId ingest,
-                    OpenHandler on_open);
+  void open_channel(const ChannelRequest& request, NodeId ingest, OpenHandler on_open);
   /// `report` must name a channel of the view.
   void handle_report(const ChannelReport& report);
-  /// The stream of `id` has ended, but its log has no quorum to finish the output.
-  void handle_input_end(ChannelId id);
-  void handle_orphan_report(NodeId merger, const ChannelReport& report) {
-    last_copies_.handle_report(merger, report);
-  }
-  /// Ends the broadcast for an operator, also while it waits for its next incarnation.
+  /// Ends the broadcast for an operator.
   AdminReply end_channel(const std::string& name);
   /// Ends a live channel, whose publisher gets `reason` with capacity_exhausted.
   void shed_channel(ChannelId id, const std::string& reason);
@@ -40,11 +33,9 @@ class ChannelLifecycle {
  private:
   struct Start {
     ChannelConfig config;
-    /// See IncarnationConfig.
+    /// `config` before the choice of lanes, which is repeated at admission for the space that is free then.
+    /// Empty if an earlier coordinator has admitted the start.
     std::optional<ChannelConfig> unsplit_config;
-    ChannelId lost_incarnation = ChannelId::none;
-    /// The broadcast comes from an earlier incarnation, even if that is no longer live.
-    bool is_continuation = false;
     /// The name's latest entry had no configuration yet, as after a restore, so `config` inherits nothing.
     bool lacks_latest_config = false;
     NodeId ingest = NodeId::none;
@@ -57,22 +48,13 @@ class ChannelLifecycle {
   void stop_channel(ChannelId id, std::string_view reason);
   void admit_queued_starts(size_t max_count);
   std::optional<Error> admit_start(Start& start);
-  /// Returns the latest incarnation of the name, if `start` continues its timeline.
-  const ChannelEntry* find_predecessor(const Start& start) const;
-  void interrupt_predecessors(const ChannelEntry& successor);
-  void cancel_successor(const ChannelEntry& channel);
-  /// Refuses the queued or starting incarnation of `name`, if there is one. The name must have an entry.
-  void cancel_start(const std::string& name, const Error& error);
-  /// The stream of `channel` has ended regularly, so a successor need not wait for its publisher.
-  void end_broadcast(const ChannelEntry& channel);
   /// Removes a starting channel. Nothing has been published to it, because no ingest has received its id.
   void withdraw_start(ChannelId id, std::string_view reason);
   void retry_start(ChannelId id, std::string_view reason);
-  void finish_start(const std::string& name, OpenResult result);
+  void finish_start(const std::string& name, const OpenResult& result);
 
   ClusterState& state_;
   CoordinatorCounters& counters_;
-  LastCopySelector last_copies_{state_};
   std::map<std::string, Start> starts_;
   std::deque<std::string> queued_names_;
   /// The queued starts wait for load reports, so only check_timeouts() examines them again.

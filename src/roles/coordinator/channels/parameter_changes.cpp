@@ -77,8 +77,6 @@ void ParameterChanges::handle_report(const ChannelReport& report) {
     return;
   const ParameterChange& change = entry->config->parameter_change;
   if (!change.is_pending() || report.parameter_result->version != change.version) return;
-  // A successor that is starting has already inherited the old parameters.
-  if (state_.get_view().find_channel_by_name(entry->name) != entry) return;
   const std::optional<std::string>& error = report.parameter_result->error;
   finish_change(entry->id, error ? AdminOutcome::invalid_request : AdminOutcome::ok, error.value_or(""));
 }
@@ -115,11 +113,6 @@ void ParameterChanges::finish_change(ChannelId id, AdminOutcome outcome, std::st
   }
   if (const auto pending = pending_changes_.extract(id); pending && pending.mapped().on_reply)
     pending.mapped().on_reply({outcome, std::move(message)});
-}
-
-void inherit_parameters(ChannelConfig& config, const ChannelConfig& previous) {
-  adopt_parameters(config, previous);
-  config.parameter_change = {previous.parameter_change.version};
 }
 
 }  // namespace tracksplit

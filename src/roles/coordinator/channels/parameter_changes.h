@@ -35,7 +35,4 @@ class ParameterChanges {
   std::map<ChannelId, PendingChange> pending_changes_;
 };
 
-/// Gives a broadcast's next incarnation the parameters that were changed during the previous one.
-void inherit_parameters(ChannelConfig& config, const ChannelConfig& previous);
-
 }  // namespace tracksplit

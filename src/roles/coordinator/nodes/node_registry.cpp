@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/core/timing.h"
-#include "roles/coordinator/channels/quorum_loss.h"
 #include "roles/coordinator/placement/evacuation.h"
 
 namespace tracksplit {

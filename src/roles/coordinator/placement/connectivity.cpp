@@ -75,12 +75,4 @@ bool is_quorum_partitioned(const ClusterState& state, std::span<const NodeId> vo
   return running.size() > 1;
 }
 
-bool has_connected_pair(const ClusterState& state) {
-  std::vector<NodeId> mergers;
-  for (const auto& [id, node] : state.get_view().get_nodes()) {
-    if (node.role == Role::merger && is_responsive(state, id)) mergers.push_back(id);
-  }
-  return mergers.size() > 1 && !is_quorum_partitioned(state, mergers);
-}
-
 }  // namespace tracksplit

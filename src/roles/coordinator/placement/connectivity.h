@@ -17,9 +17,6 @@ bool has_broken_link(const ClusterState& state, std::span<const NodeId> members)
 /// Whether two or more of `voters` run, but no two of those reach each other.
 bool is_quorum_partitioned(const ClusterState& state, std::span<const NodeId> voters);
 
-/// Whether some two running mergers reach each other, as a new log requires.
-bool has_connected_pair(const ClusterState& state);
-
 /// Whether `merger` is likely to fail as a leader for lack of links.
 inline bool is_poorly_connected(const ClusterState& state, NodeId merger) {
   const NodeStatus& status = state.get_status(merger);

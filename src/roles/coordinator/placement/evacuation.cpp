@@ -29,7 +29,7 @@ bool has_receivers(const ClusterState& state, const NodeStatus& source) {
     if (status.usage.demand.weight >= source.usage.demand.weight / 4 * 3) ++equally_loaded_count;
   }
   // A merger with much less work may have the same limit, and a copy would overload it. With a full set of
-  // receivers, channels can continue in successors, which copy nothing.
+  // receivers, takeovers can move whole channels, and copy only their heads.
   if (receiver_count >= (lacks_throughput(source.load) ? replication_factor : 1)) return true;
   // A single receiver may only be the last merger to report the same overload.
   return equally_loaded_count >= (source.signal.is_overloaded() ? 1U : 2U);

@@ -7,7 +7,6 @@
 #include "base/core/timing.h"
 #include "roles/coordinator/admission/admission.h"
 #include "roles/coordinator/admission/merger_bandwidth.h"
-#include "roles/coordinator/channels/quorum_loss.h"
 #include "roles/coordinator/placement/connectivity.h"
 
 namespace tracksplit {
@@ -31,9 +30,10 @@ constexpr int64_t max_planned_incoming_count = 8;
 constexpr int64_t max_zone_incoming_count = 32;
 
 /// One report is too little to move work away from a merger, but enough to prefer another.
-bool is_likely_overloaded(const ClusterState& state, const NodeStatus& status) {
+bool is_likely_overloaded(const ClusterState& state, NodeId merger) {
+  const NodeStatus& status = state.get_status(merger);
   return status.was_evacuated || status.signal.get_level() == LoadLevel::severe ||
-         has_slow_disk(state, status);
+         state.has_slow_disk(merger);
 }
 
 /// The cause is unknown, so the retry tries other mergers.
@@ -82,7 +82,7 @@ const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>
     const NodeStatus& status = state.get_status(id);
     return std::tuple(
         has_broken_link(state, id, members), status.is_partitioned,
-        shares_machine(state, members, NodeId::none, *candidate.node), is_likely_overloaded(state, status),
+        shares_machine(state, members, NodeId::none, *candidate.node), is_likely_overloaded(state, id),
         compute_excess_disk_percent(status), has_avoided_member && candidate.node->is_avoided,
         candidate.incoming_count / max_zone_incoming_count,
         count_members_in_zone(state, members, NodeId::none, candidate.node->zone), status.load.is_cut_off,
@@ -108,7 +108,7 @@ NodeId choose_leader(const ClusterState& state, const std::vector<Candidate>& ca
     if (ingest_entry != nullptr && candidate.node->zone == ingest_entry->zone)
       leader_weight -= weight / 2 + leader_weight * zone_slack_percent / 100;
     const NodeId id = candidate.node->id;
-    return std::tuple(is_poorly_connected(state, id), is_likely_overloaded(state, state.get_status(id)),
+    return std::tuple(is_poorly_connected(state, id), is_likely_overloaded(state, id),
                       compute_excess_disk_percent(state.get_status(id)), candidate.node->is_avoided,
                       has_failed_start(state, id), candidate.delays_start, leader_weight,
                       candidate.usage->demand.weight);
@@ -162,43 +162,32 @@ size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId
 }
 
 std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state,
-                                                         const ReplicaDemand& demand, NodeId ingest,
-                                                         const ChannelEntry* predecessor) {
+                                                         const ReplicaDemand& demand, NodeId ingest) {
   std::vector<Candidate> eligible;
-  std::vector<Candidate> fully_reserved;
   size_t available_count = 0;
   const char* exhausted_resource = nullptr;
   for (const auto& [id, node] : state.get_view().get_nodes()) {
     if (node.role != Role::merger || !state.is_available(id) || state.get_status(id).is_suspected) continue;
     ++available_count;
-    std::optional<ReplicaDemand> released;
-    if (predecessor != nullptr && predecessor->state == ChannelState::live && predecessor->config &&
-        contains_node(predecessor->replicas, id))
-      released = compute_replica_demand(*predecessor->config);
-    const char* resource = find_exhausted_resource(state, node, demand, released);
-    if (resource == nullptr && predecessor == nullptr) resource = find_exhausted_share(state, node, demand);
+    const char* resource = find_exhausted_resource(state, node, demand);
+    if (resource == nullptr) resource = find_exhausted_share(state, node, demand);
     if (resource != nullptr) {
       exhausted_resource = resource;
-      if (predecessor != nullptr && can_shorten_retention(state, node, resource))
-        fully_reserved.push_back({&node, &state.get_status(id).usage});
     } else {
       eligible.push_back({.node = &node,
                           .usage = &state.get_status(id).usage,
-                          .delays_start = predecessor == nullptr && state.count_allowed_starts(node) == 0});
+                          .delays_start = state.count_allowed_starts(node) == 0});
     }
   }
-  // Two disks keep the promise, so a broadcast that is under way does not wait for a third merger.
-  const size_t replica_count = predecessor != nullptr ? min_replica_count : replication_factor;
-  if (eligible.size() < replication_factor) std::ranges::copy(fully_reserved, std::back_inserter(eligible));
-  if (available_count < replica_count) {
+  if (available_count < replication_factor) {
     return make_unavailable_error(fmt::format("a new channel needs {} mergers, and available_merger_count={}",
-                                              replica_count, available_count));
+                                              replication_factor, available_count));
   }
-  if (eligible.size() < replica_count) {
+  if (eligible.size() < replication_factor) {
     return make_capacity_refusal(
         exhausted_resource,
         fmt::format("{} of {} mergers can take a replica of kbps={} disk_bytes={}, and {} are needed",
-                    eligible.size(), available_count, demand.kbps, demand.disk_bytes, replica_count));
+                    eligible.size(), available_count, demand.kbps, demand.disk_bytes, replication_factor));
   }
 
   std::vector<NodeId> replicas{choose_leader(state, eligible, demand.weight, ingest)};
@@ -207,11 +196,10 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
       return candidate.node->id == replicas.back() ||
              is_machine_taken(state, replicas, NodeId::none, *candidate.node);
     });
-    if (eligible.empty() && replicas.size() >= replica_count) break;
     if (eligible.empty()) {
       const std::string detail =
           fmt::format("the mergers that can take a replica are on {} machines, and {} are needed",
-                      replicas.size(), replica_count);
+                      replicas.size(), replication_factor);
       return exhausted_resource == nullptr ? make_unavailable_error(detail)
                                            : make_capacity_refusal(exhausted_resource, detail);
     }
@@ -222,6 +210,52 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
     replicas.push_back(member);
   }
   return replicas;
+}
+
+std::vector<NodeId> choose_takeover_voters(const ClusterState& state, const ChannelEntry& channel,
+                                           const std::vector<NodeId>& survivors,
+                                           const std::vector<NodeId>& responsive, NodeId ingest) {
+  const ReplicaDemand demand = compute_replica_demand(*channel.config);
+  // Zero is best. A survivor has its reservation, and the data.
+  const auto get_unfitness = [&](const NodeEntry& node) {
+    const NodeStatus& status = state.get_status(node.id);
+    const bool is_survivor = contains_node(survivors, node.id);
+    const bool lacks_capacity = is_survivor ? status.ineligibility_reason != nullptr
+                                            : find_exhausted_resource(state, node, demand) != nullptr;
+    return std::tuple(status.load.disk.is_full, is_poorly_connected(state, node.id),
+                      state.has_slow_disk(node.id), node.state != NodeState::up,
+                      is_likely_overloaded(state, node.id), lacks_capacity, !is_survivor);
+  };
+  std::vector<Candidate> remaining;
+  for (const NodeId merger : responsive)
+    remaining.push_back({state.get_view().find_node(merger), &state.get_status(merger).usage});
+
+  std::vector<NodeId> voters;
+  while (voters.size() < replication_factor && !remaining.empty()) {
+    std::vector<Candidate> candidates = remaining;
+    keep_minimal(candidates, [&](const Candidate& candidate) {
+      return std::tuple(has_broken_link(state, candidate.node->id, voters),
+                        shares_machine(state, voters, NodeId::none, *candidate.node), get_unfitness(*candidate.node));
+    });
+    NodeId voter = NodeId::none;
+    if (contains_node(survivors, candidates.front().node->id)) {
+      keep_minimal(candidates, [&](const Candidate& candidate) {
+        return std::ranges::find(survivors, candidate.node->id);
+      });
+      voter = candidates.front().node->id;
+    } else {
+      voter = voters.empty() ? choose_leader(state, candidates, demand.weight, ingest)
+                             : choose_member(state, candidates, voters, demand.weight).node->id;
+    }
+    // Each voter must hear the recovery leader.
+    if (!voters.empty() && has_broken_link(state, voter, {voters.data(), 1})) break;
+    voters.push_back(voter);
+    std::erase_if(remaining, [&](const Candidate& candidate) {
+      return candidate.node->id == voter || is_machine_taken(state, voters, NodeId::none, *candidate.node);
+    });
+  }
+  if (voters.size() < min_replica_count) voters.clear();
+  return voters;
 }
 
 NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel, NodeId leaving,

@@ -4,12 +4,17 @@
 
 namespace tracksplit {
 
-/// Chooses the mergers of a new channel, the leader first, or returns the refusal. The successor of
-/// `predecessor` may use its reservation, and gets two mergers if no third can take it. Among equally busy
-/// mergers, the leader is in the zone of `ingest`.
+/// Chooses the mergers of a new channel, the leader first, or returns the refusal. Among equally busy mergers,
+/// the leader is in the zone of `ingest`.
 std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state,
-                                                         const ReplicaDemand& demand, NodeId ingest,
-                                                         const ChannelEntry* predecessor = nullptr);
+                                                         const ReplicaDemand& demand, NodeId ingest);
+
+/// Chooses the voters of a new generation of `channel` among the `responsive` mergers, the recovery leader
+/// first. It keeps those `survivors` that are fit, in their order, and exceeds reservations if it must. The
+/// result has two voters if no third can be reached, and is empty if no two can.
+std::vector<NodeId> choose_takeover_voters(const ClusterState& state, const ChannelEntry& channel,
+                                           const std::vector<NodeId>& survivors,
+                                           const std::vector<NodeId>& responsive, NodeId ingest);
 
 /// For each merger, the replicas that it has been given and that do not vote yet.
 using IncomingCounts = std::map<NodeId, int64_t>;

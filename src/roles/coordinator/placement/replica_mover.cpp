@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "adapters/directory/orphans.h"
 #include "base/core/timing.h"
 #include "roles/coordinator/admission/admission.h"
 #include "roles/coordinator/admission/merger_bandwidth.h"
@@ -32,8 +31,7 @@ constexpr int64_t replica_imbalance_percent = 25;
 constexpr int64_t max_incomplete_count = 4;
 
 bool is_movable(const ChannelEntry& channel) {
-  return channel.state != ChannelState::starting && channel.config && !channel.has_lost_majority &&
-         !channel.is_log_lost;
+  return channel.state != ChannelState::starting && channel.config && !channel.is_log_lost && !channel.is_takeover_pending();
 }
 
 int64_t get_weight(const ChannelEntry& channel) { return compute_replica_demand(*channel.config).weight; }
@@ -50,7 +48,7 @@ size_t count_conflicts(const ClusterState& state, const ChannelEntry& channel, N
 
 void ReplicaMover::handle_report(NodeId leader, const ChannelReport& report) {
   const ChannelEntry& channel = *state_.get_view().find_channel(report.channel);
-  if (channel.state == ChannelState::starting) return;
+  if (channel.state == ChannelState::starting || channel.is_takeover_pending()) return;
   ChannelStatus& status = state_.get_status(channel.id);
   status.settled_placement_version = report.settled_placement_version;
   status.complete_voter_count = report.complete_voter_count;
@@ -60,12 +58,6 @@ void ReplicaMover::handle_report(NodeId leader, const ChannelReport& report) {
   if (!channel.retiring.empty() && !is_changing_member(channel) &&
       report.complete_voter_count >= min_history_copy_count) {
     state_.set_placement(channel.id, channel.replicas, {});
-  }
-  if (channel.has_two_voters && channel.replicas.size() == replication_factor &&
-      report.settled_placement_version == channel.placement_version) {
-    ChannelEntry updated = channel;
-    updated.has_two_voters = false;
-    state_.put_channel(std::move(updated));
   }
   if (leader == channel.replicas.front()) status.handover_deadline = {};
   adopt_leader(channel);
@@ -84,9 +76,7 @@ void ReplicaMover::plan_moves(float late_share, bool is_link_state_known) {
   }
   MoveCounts move_counts;
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
-    if (channel.has_lost_majority && channel.config && !channel.is_log_lost) duplicate_last_copy(channel);
     if (!is_movable(channel)) continue;
-    add_first_spare(channel);
     adopt_leader(channel);
     evacuate_leader(channel, move_counts);
     channel.replicas.size() < replication_factor ? add_replica(channel) : evacuate_replica(channel);
@@ -155,13 +145,8 @@ void ReplicaMover::evacuate_leader(const ChannelEntry& channel, MoveCounts& move
 }
 
 void ReplicaMover::add_replica(const ChannelEntry& channel) {
-  // The change needs both voters, or the remaining one if the other is lost.
-  const auto is_temporarily_down = [this](NodeId merger) {
-    return !is_running(merger) && state_.get_node_state(merger) != NodeState::lost;
-  };
-  if (std::ranges::any_of(channel.replicas, is_temporarily_down) ||
-      std::ranges::none_of(channel.replicas, [this](NodeId merger) { return is_running(merger); }))
-    return;
+  // The change needs both voters.
+  if (!std::ranges::all_of(channel.replicas, [this](NodeId merger) { return is_running(merger); })) return;
   const NodeId target = choose_replacement(state_, channel, NodeId::none, incoming_counts_);
   if (target != NodeId::none) move_replica(channel, NodeId::none, target);
 }
@@ -196,26 +181,12 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
       is_target_unreachable || has_failed(channel.replicas.back()) ? channel.replicas.back() : *member;
 
   // Without a quorum no change can commit, and the members that return must find their placement unchanged.
-  // A single remaining holder that has been examined without a loss of the majority is a sole voter.
-  const bool has_sole_voter =
-      list_remaining_holders(channel, state_.get_view().get_nodes()) == std::vector{channel.last_copy};
-  const bool has_one_holder = count_running_holders(channel) < 2;
-  // Once the broadcast has moved on or ended, new holders copy the log.
-  const bool needs_copy = count_running_holders(channel) < std::ssize(channel.replicas) && !has_sole_voter &&
-                          channel.state != ChannelState::live && channel.last_copy != NodeId::none &&
-                          is_running(channel.last_copy);
-  if (has_one_holder && !has_sole_voter && !needs_copy) return;
-  // A log with two voters may be adding two members, and its placement never settles while one has failed.
-  const bool is_failed_target =
-      is_target_unreachable ||
-      ((leaving == channel.replicas.back() || channel.has_two_voters || has_sole_voter) &&
-       !is_running(leaving));
-  if (is_changing_member(channel) && !is_failed_target && !needs_copy &&
-      state_.now() - status.placement_time < settle_timeout)
+  if (count_running_holders(channel) < 2) return;
+  const bool is_failed_target = is_target_unreachable || (leaving == channel.replicas.back() && !is_running(leaving));
+  if (is_changing_member(channel) && !is_failed_target && state_.now() - status.placement_time < settle_timeout)
     return;
 
-  // A log on one disk cannot wait.
-  const bool is_limited = budget_.is_in_outage() && !is_leaving_for_good(leaving) && !has_one_holder;
+  const bool is_limited = budget_.is_in_outage() && !is_leaving_for_good(leaving);
   if (is_limited && !budget_.allows_repair()) return;
   const NodeId target = choose_replacement(state_, channel, leaving, incoming_counts_);
   if (is_limited &&
@@ -224,32 +195,6 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
     return budget_.count_leader_move();
   }
   if (target != NodeId::none) move_replica(channel, leaving, target);
-}
-
-void ReplicaMover::add_first_spare(const ChannelEntry& channel) {
-  if (!channel.is_interrupted || channel.replicas.size() < replication_factor || !channel.retiring.empty() ||
-      !is_link_state_known_ || !contains_node(channel.replicas, channel.last_copy) ||
-      !is_running(channel.last_copy))
-    return;
-  NodeId leaving = NodeId::none;
-  for (const NodeId merger : channel.replicas) {
-    if (merger == channel.last_copy) continue;
-    if (is_running(merger) && !state_.get_status(merger).is_suspected) return;
-    leaving = merger;
-  }
-  const NodeId target = choose_replacement(state_, channel, leaving, incoming_counts_);
-  if (target != NodeId::none) move_replica(channel, leaving, target);
-}
-
-void ReplicaMover::duplicate_last_copy(const ChannelEntry& channel) {
-  const auto failed =
-      std::ranges::find_if(channel.replicas, [this](NodeId merger) { return has_failed(merger); });
-  const int64_t running_count = count_running_holders(channel);
-  if (failed == channel.replicas.end() || running_count == 0 ||
-      std::cmp_greater_equal(running_count, replication_factor))
-    return;
-  const NodeId target = choose_replacement(state_, channel, *failed, incoming_counts_);
-  if (target != NodeId::none) move_replica(channel, *failed, target);
 }
 
 void ReplicaMover::leave_avoided_mergers(const ChannelEntry& channel, MoveCounts& move_counts) {

@@ -33,13 +33,9 @@ class ReplicaMover {
   int64_t count_running_holders(const ChannelEntry& channel) const;
   void adopt_leader(const ChannelEntry& channel);
   void evacuate_leader(const ChannelEntry& channel, MoveCounts& move_counts);
-  /// For a channel that continued while only two mergers were left.
+  /// For a channel that was taken over while only two mergers were left.
   void add_replica(const ChannelEntry& channel);
   void evacuate_replica(const ChannelEntry& channel);
-  /// Skips the repair delay for an interrupted log whose last copy is its only responsive holder.
-  void add_first_spare(const ChannelEntry& channel);
-  /// Keeps a log that has lost its majority on two disks. The new holder fetches it, and never votes.
-  void duplicate_last_copy(const ChannelEntry& channel);
   /// Moves the leadership off an avoided merger, and leaves at most one replica on such mergers.
   void leave_avoided_mergers(const ChannelEntry& channel, MoveCounts& move_counts);
   /// Returns the mergers that have been fit for a while.
