@@ -1,6 +1,5 @@
 #pragma once
 
-#include "adapters/directory/incarnations.h"
 #include "adapters/directory/operator_settings.h"
 #include "protocol/peer/operator_end.h"
 
@@ -21,7 +20,6 @@ std::optional<Error> check_awaited_broadcast(const View& view, const ChannelRequ
                                              ChannelId awaited) {
   if (awaited == ChannelId::none) return std::nullopt;
   const ChannelEntry* entry = view.find_channel(awaited);
-  if (entry == nullptr) entry = find_last_continuation(view, request.name, awaited);
   if (entry != nullptr) return entry->name == request.name ? check_operator_end(*entry) : std::nullopt;
   if (!view.is_channel_removed(awaited)) return std::nullopt;
   // Nothing shows any more how the broadcast ended, so the backup may only publish under current settings.

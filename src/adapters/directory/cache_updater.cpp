@@ -1,6 +1,6 @@
 #include "adapters/directory/cache_updater.h"
 
-#include "adapters/directory/orphans.h"
+#include "adapters/directory/holders.h"
 #include "adapters/directory/view_history.h"
 
 namespace tracksplit {

@@ -1,6 +1,6 @@
 #include "adapters/directory/config_sources.h"
 
-#include "adapters/directory/orphans.h"
+#include "adapters/directory/holders.h"
 
 namespace tracksplit {
 

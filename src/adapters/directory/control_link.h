@@ -12,7 +12,7 @@ inline constexpr Duration coordinator_takeover_timeout = 4 * control_timing.hear
 inline constexpr Duration view_transfer_timeout = 10s;
 
 inline bool is_new_broadcast(const OpenChannel& message) {
-  return message.lost_incarnation.id == ChannelId::none && message.raised_incarnation == ChannelId::none;
+  return message.raised_incarnation == ChannelId::none;
 }
 
 inline bool is_processor(Role role) { return role == Role::video_processor || role == Role::audio_processor; }

@@ -19,7 +19,6 @@ constexpr Duration retry_delay = control_timing.heartbeat_interval;
 constexpr Duration start_timeout = 1800ms;
 /// For a broadcast that is under way.
 constexpr Duration open_timeout = control_timing.close_timeout;
-constexpr Duration timeline_end_retention = 2 * control_timing.close_timeout;
 /// How often a node that has no coordinator asks a merger for a view: without one, and with one.
 constexpr Duration first_fetch_interval = retry_delay;
 constexpr Duration refresh_interval = 10 * first_fetch_interval;
@@ -113,12 +112,8 @@ class DirectoryClient::Impl {
 
   void withdraw_report(ChannelId channel) { reports_.erase(channel); }
 
-  void report_timeline_end(ChannelId channel, const TimelineEnd& end) {
-    if (is_registered_) send(ReportTimelineEnd{channel, end});
-    if (self_.role != Role::ingest) return;
-    while (!timeline_ends_.empty() && runtime_.now() - timeline_ends_.front().first > timeline_end_retention)
-      timeline_ends_.pop_front();
-    timeline_ends_.emplace_back(runtime_.now(), ReportTimelineEnd{channel, end});
+  void request_takeover(const RequestTakeover& request) {
+    if (is_registered_) send(request);
   }
 
   void announce_drain() {
@@ -360,7 +355,6 @@ class DirectoryClient::Impl {
     config_sources_ = {};
     cache_.discard_loaded_view();
     for (const auto& [channel, report] : reports_) send(ReportChannel{report});
-    for (const auto& [time, message] : timeline_ends_) send(message);
     for (const auto& [serial, open] : opens_) send(open.message);
     for (const RepeatActivity& message : recent_activity_.repeat_reports(runtime_.now())) send(message);
   }
@@ -431,8 +425,6 @@ class DirectoryClient::Impl {
   std::map<ChannelId, ChannelConfig> pending_configs_;
   std::map<ChannelId, ChannelReport> reports_;
   RecentActivity recent_activity_;
-  /// An ingest reports each end once, possibly in a session that the coordinator has already ended.
-  std::deque<std::pair<Instant, ReportTimelineEnd>> timeline_ends_;
   /// By serial.
   std::map<uint64_t, PendingOpen> opens_;
   /// Also holds the serials of those that have been answered.
@@ -512,9 +504,7 @@ void DirectoryClient::report_channel(const ChannelReport& report) { impl_->repor
 
 void DirectoryClient::withdraw_report(ChannelId channel) { impl_->withdraw_report(channel); }
 
-void DirectoryClient::report_timeline_end(ChannelId channel, const TimelineEnd& end) {
-  impl_->report_timeline_end(channel, end);
-}
+void DirectoryClient::request_takeover(const RequestTakeover& request) { impl_->request_takeover(request); }
 
 void DirectoryClient::announce_drain() { impl_->announce_drain(); }
 

@@ -54,7 +54,7 @@ class DirectoryClient final : public Directory {
   void raise_reservation(ChannelId channel, const ChannelRequest& request, OpenHandler on_raise) override;
   void report_channel(const ChannelReport& report) override;
   void withdraw_report(ChannelId channel) override;
-  void report_timeline_end(ChannelId channel, const TimelineEnd& end) override;
+  void request_takeover(const RequestTakeover& request) override;
   void announce_drain() override;
   bool serve_cached_view(Link& link, const Frame& frame) override;
 

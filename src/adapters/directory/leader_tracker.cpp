@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "adapters/directory/orphans.h"
 #include "protocol/peer/reachability_messages.h"
 
 namespace tracksplit {
@@ -21,9 +20,8 @@ void LeaderTracker::track_channel(ChannelId channel) {
   state.retry_timer = runtime_.create_timer([this, channel] { offer_leader(channel); });
   state.tracking_start_time = runtime_.get_observed_time();
   mark_leaderless(state);
-  if (const ChannelEntry* entry = directory_.find_channel(channel)) state.leader = entry->last_copy;
+  if (const ChannelEntry* entry = directory_.find_channel(channel)) state.term = entry->get_generation_term();
   update_members(channel, state);
-  if (state.leader != NodeId::none) state.retry_timer->start_at(runtime_.now());
 }
 
 void LeaderTracker::untrack_channel(ChannelId channel) {
@@ -60,8 +58,6 @@ void LeaderTracker::report_unavailable(ChannelId channel) {
   state->retry_delay = std::clamp(state->retry_delay * 2, links_.get_timing().get_min_jitter() / 2,
                                   8 * links_.get_timing().get_min_jitter());
   state->retry_timer->start_at(runtime_.now() + state->retry_delay);
-  state->has_announced_leader_refused = state->leader == state->announced_leader;
-  state->leader = choose_leader(channel, *state);
   withdraw_leader(channel, state->leader_link);
 }
 
@@ -111,7 +107,6 @@ void LeaderTracker::handle_link_up(Link& link) {
   }
   // A copy, because handlers may untrack channels.
   for (const ChannelId id : std::set(member->channels)) {
-    reconsider_leader(id);
     Channel* channel = find_channel(id);
     if (channel == nullptr || channel->leader != link.get_peer()) continue;
     if (channel->is_confirmed) channel->leaderless_since.reset();
@@ -130,11 +125,16 @@ void LeaderTracker::handle_link_down(Link& link, LinkLoss loss) {
     loss == LinkLoss::closed ? withdraw_leader(id, nullptr)
                              : mark_leaderless(*channel, links_.get_timing().silence_timeout);
   }
-  for (const ChannelId id : std::set(member->channels)) reconsider_leader(id);
 }
 
 void LeaderTracker::handle_channel_change(ChannelId channel) {
-  if (Channel* state = find_channel(channel)) follow_leader(channel, *state, false);
+  Channel* state = find_channel(channel);
+  if (state == nullptr) return;
+  const ChannelEntry* entry = directory_.find_channel(channel);
+  if (entry == nullptr || entry->get_generation_term() <= state->term) return update_members(channel, *state);
+  // A takeover has replaced the leader, which may still run, and may still announce itself.
+  state->term = entry->get_generation_term();
+  follow_leader(channel, *state, NodeId::none, true);
 }
 
 void LeaderTracker::handle_node_change(NodeId node) {
@@ -226,30 +226,11 @@ void LeaderTracker::handle_notice(const LeaderNotice& notice) {
   if (channel == nullptr || notice.leader == NodeId::none) return;
   if (notice.term < channel->term) return;
   const Term previous_term = std::exchange(channel->term, notice.term);
-  channel->announced_leader = notice.leader;
-  channel->has_announced_leader_refused = false;
-  follow_leader(notice.channel, *channel, notice.term > previous_term);
+  follow_leader(notice.channel, *channel, notice.leader, notice.term > previous_term);
   offer_leader(notice.channel);
 }
 
-NodeId LeaderTracker::choose_leader(ChannelId id, const Channel& channel) const {
-  const ChannelEntry* entry = directory_.find_channel(id);
-  if (entry == nullptr || entry->last_copy == NodeId::none) return channel.announced_leader;
-  const auto member = members_.find(channel.announced_leader);
-  const bool may_lead = !channel.has_announced_leader_refused && member != members_.end() &&
-                        member->second.channels.contains(id) && member->second.link != nullptr &&
-                        member->second.link->is_up();
-  return may_lead && is_last_copy_provisional(*entry) ? channel.announced_leader : entry->last_copy;
-}
-
-void LeaderTracker::reconsider_leader(ChannelId id) {
-  Channel* channel = find_channel(id);
-  if (channel != nullptr && channel->leader != choose_leader(id, *channel))
-    follow_leader(id, *channel, false);
-}
-
-void LeaderTracker::follow_leader(ChannelId id, Channel& channel, bool is_new_term) {
-  const NodeId leader = choose_leader(id, channel);
+void LeaderTracker::follow_leader(ChannelId id, Channel& channel, NodeId leader, bool is_new_term) {
   const bool has_changed = std::exchange(channel.leader, leader) != leader || is_new_term;
   update_members(id, channel);
   if (!has_changed) return;

@@ -57,10 +57,7 @@ class LeaderTracker {
     Instant tracking_start_time;
     std::set<NodeId> members;
     Term term{};
-    NodeId announced_leader = NodeId::none;
-    /// `announced_leader` has refused a stream, and no other node has since.
-    bool has_announced_leader_refused = false;
-    /// The result of choose_leader.
+    /// Of the latest notice, unless a takeover has replaced its generation.
     NodeId leader = NodeId::none;
     /// Set between on_leader and on_leader_lost.
     Link* leader_link = nullptr;
@@ -92,11 +89,7 @@ class LeaderTracker {
   /// Tells each running member that this node cannot reach so, through other members.
   void report_unreachable_members();
   void handle_notice(const LeaderNotice& notice);
-  /// Returns ChannelEntry::last_copy if that is set, unless it is provisional and `announced_leader` may
-  /// lead.
-  NodeId choose_leader(ChannelId id, const Channel& channel) const;
-  void follow_leader(ChannelId id, Channel& channel, bool is_new_term);
-  void reconsider_leader(ChannelId id);
+  void follow_leader(ChannelId id, Channel& channel, NodeId leader, bool is_new_term);
   void offer_leader(ChannelId id);
   void withdraw_leader(ChannelId id, Link* open_link);
   void mark_leaderless(Channel& channel, Duration age = {});

@@ -2,24 +2,11 @@
 
 #include <map>
 
-#include "protocol/stored/directory_entries.h"
+#include "adapters/directory/holders.h"
 
 namespace tracksplit {
 
 inline constexpr Duration orphan_report_interval = load_report_interval;
-
-/// The mergers of `channel` that are not lost, and may have a part of its log.
-inline std::vector<NodeId> list_remaining_holders(const ChannelEntry& channel,
-                                                  const std::map<NodeId, NodeEntry>& nodes) {
-  if (channel.is_log_lost) return {};
-  std::vector<NodeId> holders = channel.replicas;
-  holders.insert(holders.end(), channel.retiring.begin(), channel.retiring.end());
-  std::erase_if(holders, [&](NodeId merger) {
-    const auto found = nodes.find(merger);
-    return found != nodes.end() && found->second.state == NodeState::lost;
-  });
-  return holders;
-}
 
 inline bool has_lost_holder(const ChannelEntry& channel, const std::map<NodeId, NodeEntry>& nodes) {
   return list_remaining_holders(channel, nodes).size() < channel.replicas.size() + channel.retiring.size();

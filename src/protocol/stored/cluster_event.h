@@ -8,6 +8,8 @@ namespace tracksplit {
 namespace event_types {
 inline constexpr const char* channel_started = "channel.started";
 inline constexpr const char* channel_continued = "channel.continued";
+inline constexpr const char* channel_taken_over = "channel.taken_over";
+inline constexpr const char* channel_units_lost = "channel.units_lost";
 inline constexpr const char* channel_stopping = "channel.stopping";
 inline constexpr const char* channel_ended = "channel.ended";
 inline constexpr const char* channel_refused = "channel.refused";

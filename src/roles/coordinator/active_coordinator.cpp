@@ -8,8 +8,6 @@
 #include "roles/coordinator/admission/admission.h"
 #include "roles/coordinator/admission/reservation_change.h"
 #include "roles/coordinator/channels/access_control.h"
-#include "roles/coordinator/channels/quorum_loss.h"
-#include "roles/coordinator/channels/timeline_handover.h"
 #include "roles/coordinator/metadata/unverified_edits.h"
 #include "roles/coordinator/metadata/view_merge.h"
 #include "roles/coordinator/nodes/node_health.h"
@@ -323,7 +321,7 @@ void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
   const auto subscriber = publisher_.get_subscribers().find(link_id);
   if (subscriber == publisher_.get_subscribers().end()) return;
   const NodeId node = subscriber->second.node;
-  dispatch_frame<OpenChannel, ReportChannel, ReportTimelineEnd, ReportLoad, ReportActivity, RepeatActivity>(
+  dispatch_frame<OpenChannel, ReportChannel, RequestTakeover, ReportLoad, ReportActivity, RepeatActivity>(
       frame, [&](const auto& message) { handle_message(link_id, node, message); });
 }
 
@@ -376,9 +374,7 @@ void ActiveCoordinator::handle_message(LinkId link, NodeId node, const OpenChann
       return send_reply(*refusal);
   }
   update_suspicions();
-  if (auto refusal = check_quorum_loss(state_, message.lost_incarnation, registry_.is_link_state_known()))
-    return send_reply(*refusal);
-  lifecycle_->open_channel(message.request, message.lost_incarnation.id, node, send_reply);
+  lifecycle_->open_channel(message.request, node, send_reply);
 }
 
 void ActiveCoordinator::update_suspicions() {
@@ -397,24 +393,19 @@ void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportChannel&
       !(contains_node(channel->replicas, node) || contains_node(channel->retiring, node))) {
     return;
   }
-  if (report.orphan) return lifecycle_->handle_orphan_report(node, report);
-  if (channel->has_lost_majority && node == channel->last_copy) return lifecycle_->handle_report(report);
-  // Only a last copy reports an end without a term.
-  if (report.is_ended && report.term == Term{}) return lifecycle_->handle_input_end(report.channel);
+  if (report.replica) return takeovers_.handle_replica_report(node, report);
   ChannelStatus& status = state_.get_status(report.channel);
-  if (report.term < status.term) return;
+  if (report.term < std::max(status.term, channel->get_generation_term())) return;
   status.term = report.term;
   status.leader = node;
+  takeovers_.handle_leader_report(report);
   lifecycle_->handle_report(report);
   parameter_changes_.handle_report(report);
   if (state_.get_view().find_channel(report.channel) != nullptr) mover_.handle_report(node, report);
 }
 
-void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportTimelineEnd& message) {
-  const NodeEntry* sender = state_.get_view().find_node(node);
-  sender != nullptr && sender->role == Role::ingest
-      ? record_acknowledged_end(state_, message.channel, message.end)
-      : record_timeline_end(state_, node, message.channel, message.end);
+void ActiveCoordinator::handle_message(LinkId, NodeId node, const RequestTakeover& message) {
+  if (is_serving_ && !recovery_) takeovers_.handle_request(node, message);
 }
 
 void ActiveCoordinator::handle_message(LinkId link_id, NodeId node, const ReportLoad& message) {
@@ -497,7 +488,7 @@ void ActiveCoordinator::create_channel(AdminRequest request,
     return on_reply({AdminOutcome::invalid_request,
                      "the request has no pipeline, and the cluster has no security.publish_pipeline"});
   }
-  lifecycle_->open_channel(request.channel, ChannelId::none, NodeId::none,
+  lifecycle_->open_channel(request.channel, NodeId::none,
                            [=, this](const ChannelLifecycle::OpenResult& result) {
                              if (const Error* error = std::get_if<Error>(&result))
                                monitor_.record_refusal(request.name, *error);
@@ -615,6 +606,7 @@ void ActiveCoordinator::advance_time() {
     update_avoided_nodes(state_, [&] { return budget.take_avoidance_token(); });
   monitor_.check_cluster();
   lifecycle_->check_timeouts(!registry_.is_in_grace_period());
+  takeovers_.check_channels();
   parameter_changes_.check_timeouts();
   mover_.plan_moves(monitor_.get_channels().compute_late_share(), !registry_.is_in_grace_period());
   free_disk_space();

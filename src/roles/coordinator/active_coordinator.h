@@ -12,6 +12,7 @@
 #include "roles/coordinator/monitoring/cluster_monitor.h"
 #include "roles/coordinator/nodes/node_registry.h"
 #include "roles/coordinator/placement/replica_mover.h"
+#include "roles/coordinator/takeover/takeover_planner.h"
 
 namespace tracksplit {
 
@@ -77,7 +78,7 @@ class ActiveCoordinator {
   void close_admin_links();
   void handle_message(LinkId link, NodeId node, const OpenChannel& message);
   void handle_message(LinkId link, NodeId node, const ReportChannel& message);
-  void handle_message(LinkId link, NodeId node, const ReportTimelineEnd& message);
+  void handle_message(LinkId link, NodeId node, const RequestTakeover& message);
   void handle_message(LinkId link, NodeId node, const ReportLoad& message);
   void handle_message(LinkId /*link*/, NodeId node, const ReportActivity& message) {
     monitor_.add_report(node, message);
@@ -132,6 +133,7 @@ class ActiveCoordinator {
   Instant last_commit_time_;
   Instant last_commit_observed_time_;
   std::map<NodeId, LinkId> node_links_;
+  TakeoverPlanner takeovers_{runtime_, state_, registry_, {runtime_, links_, state_, node_links_}, counters_};
   std::vector<std::pair<LinkId, OpenChannelReply>> waiting_replies_;
   /// Refusals whose events wait for the next transaction, and for the one in flight.
   std::vector<std::pair<LinkId, OpenChannelReply>> refusals_;

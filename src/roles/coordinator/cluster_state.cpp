@@ -296,7 +296,7 @@ void ClusterState::announce_state(const ChannelEntry& channel) const {
     record_event(make_channel_event(event_types::channel_started, channel, "has started"));
   } else if (channel.state == ChannelState::ended) {
     const char* reason = channel.is_stopped            ? "stopped"
-                         : channel.is_log_lost      ? "interrupted"
+                         : channel.is_log_lost         ? "interrupted"
                          : channel.shed_reason.empty() ? ""
                                                        : "capacity_exhausted";
     record_event(make_channel_event(
@@ -311,6 +311,8 @@ void ClusterState::put_channel(ChannelEntry channel) {
     if (previous->config && channel.config && channel.config != previous->config)
       channel.config->revision = previous->config->revision + 1;
   }
+  // take_changes can commit an entry before the counter that has issued the id of its generation.
+  if (!channel.generations.empty()) reserve_channel_id(channel.generations.back().id);
   update_usage(channel, 1);
   channel_statuses_.try_emplace(channel.id, ChannelStatus{.state_time = now_, .placement_time = now_});
   changed_channels_.insert(channel.id);

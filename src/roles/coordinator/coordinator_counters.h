@@ -14,7 +14,10 @@ struct CoordinatorCounters {
   uint64_t refused_channel_count = 0;
   uint64_t shed_channel_count = 0;
   uint64_t withdrawn_start_count = 0;
-  uint64_t superseded_channel_count = 0;
+  uint64_t takeover_count = 0;
+  /// The takeovers that have cut their log. Most of them lose nothing, because the ingest replays.
+  uint64_t cut_takeover_count = 0;
+  uint64_t lost_range_count = 0;
   uint64_t replica_move_count = 0;
   uint64_t leader_move_count = 0;
 };

@@ -6,7 +6,8 @@
 
 namespace tracksplit {
 
-ChannelConfig make_broadcast_config(const ClusterState& state, ChannelRequest request, bool is_operator_request) {
+ChannelConfig make_broadcast_config(const ClusterState& state, ChannelRequest request,
+                                    bool is_operator_request) {
   const ClusterPolicy& policy = state.get_policy();
   const ChannelEntry* latest = state.get_view().find_channel_by_name(request.name);
   // The ingest has applied these already, unless its directory is behind.

@@ -124,10 +124,9 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, NodeId ingest
         make_unavailable_error(fmt::format("max_queued_start_count={} reached", max_queued_start_count)));
   }
 
-  Start start{
-      .lacks_latest_config = latest != nullptr && !latest->config && ingest != NodeId::none,
-      .ingest = ingest,
-      .request_time = state_.now()};
+  Start start{.lacks_latest_config = latest != nullptr && !latest->config && ingest != NodeId::none,
+              .ingest = ingest,
+              .request_time = state_.now()};
   try {
     start.unsplit_config = make_broadcast_config(state_, request, ingest == NodeId::none);
     start.config = choose_lanes(*start.unsplit_config, compute_pool_capacity(state_, Source::video), {});

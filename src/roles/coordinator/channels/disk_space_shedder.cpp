@@ -88,8 +88,8 @@ void DiskSpaceShedder::expire_ended_channels(const Sizes& limits, const Sizes& n
            (limits.contains(merger) && 2 * needed_sizes.at(merger) > limits.at(merger));
   };
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
-    if (channel.state < ChannelState::stopping || channel.is_expired ||
-        !channel.config || !affects_quorum(channel, is_blocked))
+    if (channel.state < ChannelState::stopping || channel.is_expired || !channel.config ||
+        !affects_quorum(channel, is_blocked))
       continue;
     const Duration age = state_.now() - state_.get_status(id).state_time;
     if (age < compute_max_viewer_delay(*channel.config) + min_retention) {

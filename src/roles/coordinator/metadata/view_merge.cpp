@@ -21,7 +21,9 @@ void add_channel_entry(ClusterState& state, ChannelEntry channel, const std::vec
 }
 
 bool has_later_placement(const ChannelEntry& channel, const ChannelEntry& known) {
-  return channel.name == known.name && channel.placement_version > known.placement_version &&
+  return channel.name == known.name &&
+         std::pair(channel.get_generation_term(), channel.placement_version) >
+             std::pair(known.get_generation_term(), known.placement_version) &&
          !known.is_expired && !known.is_ended_by_operator;
 }
 

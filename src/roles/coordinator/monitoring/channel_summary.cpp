@@ -83,6 +83,7 @@ json describe_channel(const ClusterState& state, const ChannelMonitor& monitor, 
   description["replicas"] = list_node_names(state, channel.replicas);
   description["retiring"] = list_node_names(state, channel.retiring);
   description["placement_version"] = channel.placement_version;
+  description["generation"] = get_generation_number(channel.get_generation_term());
   if (!channel.shed_reason.empty())
     description["diagnosis"].push_back("the cluster has ended it: " + channel.shed_reason);
   if (const auto viewer_count = monitor.get_viewer_count(channel))

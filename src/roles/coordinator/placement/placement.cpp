@@ -212,22 +212,28 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
   return replicas;
 }
 
+bool has_replica_capacity(const ClusterState& state, const ChannelEntry& channel, NodeId merger) {
+  return find_exhausted_resource(state, *state.get_view().find_node(merger),
+                                 compute_replica_demand(*channel.config)) == nullptr;
+}
+
 std::vector<NodeId> choose_takeover_voters(const ClusterState& state, const ChannelEntry& channel,
-                                           const std::vector<NodeId>& survivors,
-                                           const std::vector<NodeId>& responsive, NodeId ingest) {
+                                           const TakeoverSites& sites) {
   const ReplicaDemand demand = compute_replica_demand(*channel.config);
-  // Zero is best. A survivor has its reservation, and the data.
+  const std::vector<NodeId>& survivors = sites.survivors;
+  // The lowest is best. A survivor has its reservation, and the data.
   const auto get_unfitness = [&](const NodeEntry& node) {
     const NodeStatus& status = state.get_status(node.id);
     const bool is_survivor = contains_node(survivors, node.id);
     const bool lacks_capacity = is_survivor ? status.ineligibility_reason != nullptr
                                             : find_exhausted_resource(state, node, demand) != nullptr;
-    return std::tuple(status.load.disk.is_full, is_poorly_connected(state, node.id),
-                      state.has_slow_disk(node.id), node.state != NodeState::up,
-                      is_likely_overloaded(state, node.id), lacks_capacity, !is_survivor);
+    return std::tuple(status.load.disk.is_full, contains_node(sites.unreachable, node.id),
+                      is_poorly_connected(state, node.id), state.has_slow_disk(node.id),
+                      node.state != NodeState::up, is_likely_overloaded(state, node.id), lacks_capacity,
+                      !is_survivor);
   };
   std::vector<Candidate> remaining;
-  for (const NodeId merger : responsive)
+  for (const NodeId merger : sites.responsive)
     remaining.push_back({state.get_view().find_node(merger), &state.get_status(merger).usage});
 
   std::vector<NodeId> voters;
@@ -235,7 +241,8 @@ std::vector<NodeId> choose_takeover_voters(const ClusterState& state, const Chan
     std::vector<Candidate> candidates = remaining;
     keep_minimal(candidates, [&](const Candidate& candidate) {
       return std::tuple(has_broken_link(state, candidate.node->id, voters),
-                        shares_machine(state, voters, NodeId::none, *candidate.node), get_unfitness(*candidate.node));
+                        shares_machine(state, voters, NodeId::none, *candidate.node),
+                        get_unfitness(*candidate.node));
     });
     NodeId voter = NodeId::none;
     if (contains_node(survivors, candidates.front().node->id)) {
@@ -244,7 +251,7 @@ std::vector<NodeId> choose_takeover_voters(const ClusterState& state, const Chan
       });
       voter = candidates.front().node->id;
     } else {
-      voter = voters.empty() ? choose_leader(state, candidates, demand.weight, ingest)
+      voter = voters.empty() ? choose_leader(state, candidates, demand.weight, sites.ingest)
                              : choose_member(state, candidates, voters, demand.weight).node->id;
     }
     // Each voter must hear the recovery leader.

@@ -4,17 +4,29 @@
 
 namespace tracksplit {
 
-/// Chooses the mergers of a new channel, the leader first, or returns the refusal. Among equally busy mergers,
-/// the leader is in the zone of `ingest`.
+/// Chooses the mergers of a new channel, the leader first, or returns the refusal. Among equally busy
+/// mergers, the leader is in the zone of `ingest`.
 std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state,
                                                          const ReplicaDemand& demand, NodeId ingest);
 
-/// Chooses the voters of a new generation of `channel` among the `responsive` mergers, the recovery leader
-/// first. It keeps those `survivors` that are fit, in their order, and exceeds reservations if it must. The
-/// result has two voters if no third can be reached, and is empty if no two can.
+/// The mergers among which a takeover chooses.
+struct TakeoverSites {
+  std::vector<NodeId> responsive;
+  /// Those of them that hold the log, in the order of preference.
+  std::vector<NodeId> survivors;
+  /// The publisher's ingest or none, and the mergers that it cannot reach.
+  NodeId ingest = NodeId::none;
+  std::vector<NodeId> unreachable;
+};
+
+/// Chooses the voters of a new generation of `channel`, the recovery leader first. It keeps the survivors
+/// that are fit, and exceeds reservations if it must. The result has two voters if no third can be reached,
+/// and is empty if no two can.
 std::vector<NodeId> choose_takeover_voters(const ClusterState& state, const ChannelEntry& channel,
-                                           const std::vector<NodeId>& survivors,
-                                           const std::vector<NodeId>& responsive, NodeId ingest);
+                                           const TakeoverSites& sites);
+
+/// Whether `merger` can take an additional replica of `channel` within its limits.
+bool has_replica_capacity(const ClusterState& state, const ChannelEntry& channel, NodeId merger);
 
 /// For each merger, the replicas that it has been given and that do not vote yet.
 using IncomingCounts = std::map<NodeId, int64_t>;

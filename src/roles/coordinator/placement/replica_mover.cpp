@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "adapters/directory/holders.h"
 #include "base/core/timing.h"
 #include "roles/coordinator/admission/admission.h"
 #include "roles/coordinator/admission/merger_bandwidth.h"
@@ -31,7 +32,8 @@ constexpr int64_t replica_imbalance_percent = 25;
 constexpr int64_t max_incomplete_count = 4;
 
 bool is_movable(const ChannelEntry& channel) {
-  return channel.state != ChannelState::starting && channel.config && !channel.is_log_lost && !channel.is_takeover_pending();
+  return channel.state != ChannelState::starting && channel.config && !channel.is_log_lost &&
+         !is_takeover_pending(channel);
 }
 
 int64_t get_weight(const ChannelEntry& channel) { return compute_replica_demand(*channel.config).weight; }
@@ -48,7 +50,7 @@ size_t count_conflicts(const ClusterState& state, const ChannelEntry& channel, N
 
 void ReplicaMover::handle_report(NodeId leader, const ChannelReport& report) {
   const ChannelEntry& channel = *state_.get_view().find_channel(report.channel);
-  if (channel.state == ChannelState::starting || channel.is_takeover_pending()) return;
+  if (channel.state == ChannelState::starting || is_takeover_pending(channel)) return;
   ChannelStatus& status = state_.get_status(channel.id);
   status.settled_placement_version = report.settled_placement_version;
   status.complete_voter_count = report.complete_voter_count;
@@ -182,8 +184,10 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
 
   // Without a quorum no change can commit, and the members that return must find their placement unchanged.
   if (count_running_holders(channel) < 2) return;
-  const bool is_failed_target = is_target_unreachable || (leaving == channel.replicas.back() && !is_running(leaving));
-  if (is_changing_member(channel) && !is_failed_target && state_.now() - status.placement_time < settle_timeout)
+  const bool is_failed_target =
+      is_target_unreachable || (leaving == channel.replicas.back() && !is_running(leaving));
+  if (is_changing_member(channel) && !is_failed_target &&
+      state_.now() - status.placement_time < settle_timeout)
     return;
 
   const bool is_limited = budget_.is_in_outage() && !is_leaving_for_good(leaving);

@@ -1,0 +1,59 @@
+#include "roles/coordinator/takeover/merger_probe.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration round_interval = default_timing.get_min_jitter();
+/// After a longer pause between two rounds, the answers to the first one are obsolete.
+constexpr Duration max_round_interval = default_timing.get_reply_timeout();
+/// Beyond the round trip, for a responsive merger and for one that is not silent.
+constexpr Duration max_answer_delay = 2 * default_timing.get_min_jitter();
+constexpr Duration probe_timeout = 2 * default_timing.heartbeat_interval;
+
+}  // namespace
+
+void MergerProbe::probe_mergers(bool is_link_state_known) {
+  is_link_state_known_ = is_link_state_known;
+  const Instant now = runtime_.get_observed_time();
+  if (last_round_time_ && now - *last_round_time_ < round_interval) return;
+  if (!last_round_time_ || now - *last_round_time_ > max_round_interval) first_round_time_ = now;
+  last_round_time_ = now;
+  liveness_.clear();
+  for (const auto& [id, link_id] : node_links_) {
+    const NodeEntry* node = state_.get_view().find_node(id);
+    Link* link = links_.find(link_id);
+    if (node == nullptr || node->role != Role::merger || link == nullptr) continue;
+    const NodeLoad& load = state_.get_status(id).load;
+    // Takeovers would add to the load that delays the answer.
+    const Duration allowance = 2 * (link->get_round_trip_time() + load.network_delay + runtime_.get_lag()) +
+                               (load.is_starved ? default_timing.get_lag_allowance() : 0us);
+    const Duration delay = links_.probe_link(*link) - allowance;
+    const bool has_answered = delay < max_answer_delay && now - first_round_time_ >= max_answer_delay;
+    liveness_[id] = has_answered             ? Liveness::responsive
+                    : delay >= probe_timeout ? Liveness::silent
+                                             : Liveness::unknown;
+  }
+}
+
+Liveness MergerProbe::get_liveness(NodeId merger) const {
+  const NodeState node_state = state_.get_node_state(merger);
+  if (node_state == NodeState::lost) return Liveness::disconnected;
+  const NodeStatus& status = state_.get_status(merger);
+  if (!status.is_connected) {
+    const bool has_registered = status.start_time.has_value();
+    return is_link_state_known_ || has_registered || node_state == NodeState::down ? Liveness::disconnected
+                                                                                   : Liveness::unknown;
+  }
+  const auto found = liveness_.find(merger);
+  return found == liveness_.end() ? Liveness::unknown : found->second;
+}
+
+std::vector<NodeId> MergerProbe::list_responsive_mergers() const {
+  std::vector<NodeId> mergers;
+  for (const auto& [merger, liveness] : liveness_) {
+    if (is_responsive(merger)) mergers.push_back(merger);
+  }
+  return mergers;
+}
+
+}  // namespace tracksplit
