@@ -102,8 +102,7 @@ class OutageDiagnosis {
         std::all_of(generation.voters.begin() + 1, generation.voters.end(), is_gone))
       return true;
     const Duration age = now_ - outage_.generation_time;
-    if (outage_.request && outage_.request->ingest != generation.ingest &&
-        (generation.ingest == NodeId::none || age >= silence_timeout))
+    if (outage_.request && outage_.request->ingest != generation.ingest && age >= silence_timeout)
       return true;
     const auto report = outage_.reports.find(generation.get_recovery_leader());
     const bool has_given_up = report != outage_.reports.end() && report->second.term >= generation.term &&
