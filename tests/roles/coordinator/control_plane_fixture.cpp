@@ -107,6 +107,7 @@ void ControlPlaneTest::add_processors(Role role, int count, uint64_t core_count,
 }
 
 void ControlPlaneTest::start_node(TestNode& node) {
+  if (node.entry.role == Role::merger) ++node.entry.boot_id;
   node.links =
       std::make_unique<LinkPool>(node.host, Hello{node.entry.id, node.entry.role},
                                  LinkPool::Handlers{.on_frame = [&node](Link& link, const Frame& frame) {
@@ -181,6 +182,7 @@ void ControlPlaneTest::follow_channel(TestNode& merger, ChannelId id) {
     return merger.directory->withdraw_report(id);
   }
   auto& [term, leader] = leaders_[id];
+  term = std::max(term, entry->get_generation_term());
   if (std::exchange(leader, merger.entry.id) != merger.entry.id) ++term;
   ChannelReport report{
       .channel = id,
@@ -202,9 +204,9 @@ void ControlPlaneTest::refresh_reports() {
 }
 
 ControlPlaneTest::OpenResult ControlPlaneTest::open_channel(const ChannelRequest& request,
-                                                            ChannelId lost_incarnation) {
+                                                            ChannelId awaited_incarnation) {
   std::optional<OpenResult> result;
-  ingest_->directory->open_channel(request, {lost_incarnation}, [&](const OpenResult& outcome) {
+  ingest_->directory->open_for_backup(request, {}, awaited_incarnation, [&](const OpenResult& outcome) {
     if (const ChannelId* id = std::get_if<ChannelId>(&outcome)) {
       EXPECT_EQ(get_entry(*id).state, ChannelState::live);
     }
@@ -212,6 +214,37 @@ ControlPlaneTest::OpenResult ControlPlaneTest::open_channel(const ChannelRequest
   });
   EXPECT_TRUE(simulation_.run_until([&] { return result.has_value(); }, 10s));
   return result.value();
+}
+
+std::optional<Duration> ControlPlaneTest::report_stall(const std::vector<ChannelId>& channels,
+                                                       Duration timeout) {
+  std::map<ChannelId, Term> stalled_terms;
+  for (const ChannelId id : channels) stalled_terms[id] = get_entry(id).get_generation_term();
+  const auto have_generations = [&] {
+    std::erase_if(stalled_terms, [&](const auto& item) {
+      return get_view().find_channel(item.first)->get_generation_term() != item.second;
+    });
+    return stalled_terms.empty();
+  };
+  const Duration start_time = simulation_.get_time();
+  for (Duration delay = 100ms; !simulation_.run_until(have_generations, delay); delay = 50ms) {
+    const Duration stall_time = simulation_.get_time() - start_time;
+    if (stall_time >= timeout) return std::nullopt;
+    for (const auto& [id, term] : stalled_terms)
+      ingest_->directory->request_takeover(
+          {.channel = id, .generation_term = term, .stall_time = stall_time});
+  }
+  return simulation_.get_time() - start_time;
+}
+
+ChannelEntry ControlPlaneTest::take_over_channel(ChannelId id) {
+  const std::vector<NodeId> replicas = get_entry(id).replicas;
+  for (const size_t index : {0, 1}) get_node(replicas[index]).host.pause();
+  EXPECT_TRUE(report_stall({id}));
+  for (const size_t index : {0, 1}) get_node(replicas[index]).host.resume();
+  simulation_.run_for(500ms);
+  EXPECT_TRUE(get_entry(id).generations.at(get_entry(id).generations.size() - 1).is_established);
+  return get_entry(id);
 }
 
 ChannelId ControlPlaneTest::start_channel(const std::string& name, StartRetry retry) {

@@ -69,7 +69,12 @@ class ControlPlaneTest : public testing::Test {
   /// Runs until the ingest's view shows every running node as up.
   void wait_for_nodes();
 
-  OpenResult open_channel(const ChannelRequest& request, ChannelId lost_incarnation = ChannelId::none);
+  OpenResult open_channel(const ChannelRequest& request, ChannelId awaited_incarnation = ChannelId::none);
+  /// Reports a stall of `channels` from now on, as an ingest does, until each has a further generation.
+  /// Returns how long that took, or nothing after `timeout`.
+  std::optional<Duration> report_stall(const std::vector<ChannelId>& channels, Duration timeout = 3s);
+  /// Pauses two mergers of `id` until a takeover has replaced them, and returns the entry then.
+  ChannelEntry take_over_channel(ChannelId id);
   ChannelId start_channel(const std::string& name, StartRetry retry = StartRetry::disabled);
   /// Opens `count` channels at once, and returns the errors. Without `retry`, each is requested at most
   /// twice.

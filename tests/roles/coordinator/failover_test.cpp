@@ -44,22 +44,10 @@ TEST_F(FailoverTest, StandbyTakesOverAndKeepsTheReservations) {
 
 TEST_F(FailoverTest, ChannelThatLosesTwoMergersWithTheCoordinatorContinuesSoon) {
   const ChannelEntry channel = channels_.begin()->second;
-  const std::vector lost_mergers{channel.replicas[0], channel.replicas[1]};
-  for (const NodeId merger : lost_mergers) get_node(merger).host.pause();
+  for (const size_t index : {0, 1}) get_node(channel.replicas[index]).host.pause();
   get_leader().host.pause();
-  const Duration start_time = simulation_.get_time();
-  simulation_.run_for(750ms);
-  std::optional<OpenResult> result;
-  while (!(result && std::holds_alternative<ChannelId>(*result)) &&
-         simulation_.get_time() - start_time < 10s) {
-    result.reset();
-    ingest_->directory->open_channel(make_request(channel.name),
-                                     {.id = channel.id, .unreachable_mergers = lost_mergers},
-                                     [&](const OpenResult& outcome) { result = outcome; });
-    ASSERT_TRUE(simulation_.run_until([&] { return result.has_value(); }, 10s));
-  }
-  EXPECT_LT((simulation_.get_time() - start_time) / 1ms, 1500);
-  EXPECT_NE(std::get<ChannelId>(result.value()), channel.id);
+  EXPECT_LT(report_stall({channel.id}).value(), 1500ms);
+  EXPECT_EQ(get_entry(channel.id).replicas.front(), channel.replicas[2]);
 }
 
 TEST_F(FailoverTest, NodesReceiveOnlyWhatChangedAfterAFailover) {

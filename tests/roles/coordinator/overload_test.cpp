@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "known_issues/expected_failure.h"
-#include "roles/coordinator/channels/quorum_loss.h"
 #include "roles/coordinator/control_plane_fixture.h"
 #include "roles/coordinator/nodes/node_registry.h"
 
@@ -247,31 +246,6 @@ TEST_F(OverloadTest, LeadersMoveToASingleReceiverOnlyAfterALastingOverload) {
   EXPECT_EQ(get_status()["counters"]["leader_move_count"], 0);
   simulation_.run_for(2s);
   EXPECT_EQ(count_leaders(*mergers_[0]), 30);
-}
-
-TEST_F(OverloadTest, LateChannelOfASeverelyOverloadedLeaderGetsASuccessorOnlyIfOthersHaveCapacity) {
-  start_cluster(3);
-  const ChannelEntry channel = get_entry(start_channel("news"));
-  DirectoryUpdate snapshot{.channels = {channel}};
-  for (const auto& [id, node] : get_view().get_nodes()) snapshot.nodes.push_back(node);
-  ClusterState state(policy_, snapshot);
-  NodeRegistry registry(state);
-  for (const NodeId merger : channel.replicas) state.get_status(merger).is_connected = true;
-  const auto report_overload = [&](size_t index) {
-    registry.handle_load(channel.replicas[index], {.queueing_delay = 40ms, .is_starved = true});
-  };
-  const auto gets_successor = [&](size_t leader_index) {
-    state.get_status(channel.id).leader = channel.replicas[leader_index];
-    return !check_quorum_loss(state, {.id = channel.id, .is_only_stalled = true}, true);
-  };
-  report_overload(0);
-  EXPECT_FALSE(gets_successor(0));
-  report_overload(0);
-  EXPECT_TRUE(gets_successor(0));
-  EXPECT_FALSE(gets_successor(1));
-  report_overload(1);
-  report_overload(0);
-  EXPECT_FALSE(gets_successor(0));
 }
 
 TEST_F(OverloadTest, EvacuatedMergerGetsNoChannelUntilItsShortageIsOld) {

@@ -15,7 +15,9 @@ constexpr Duration probe_timeout = 2 * default_timing.heartbeat_interval;
 void MergerProbe::probe_mergers(bool is_link_state_known) {
   is_link_state_known_ = is_link_state_known;
   const Instant now = runtime_.get_observed_time();
-  if (last_round_time_ && now - *last_round_time_ < round_interval) return;
+  const Instant first_answer_time = first_round_time_ + max_answer_delay;
+  const bool are_first_answers_due = last_round_time_ < first_answer_time && now >= first_answer_time;
+  if (last_round_time_ && now - *last_round_time_ < round_interval && !are_first_answers_due) return;
   if (!last_round_time_ || now - *last_round_time_ > max_round_interval) first_round_time_ = now;
   last_round_time_ = now;
   liveness_.clear();

@@ -144,28 +144,33 @@ TEST_F(AdmissionTest, InvalidRequestNamesTheCause) {
   EXPECT_THAT(error.message, HasSubstr("channel name has byte 0x2e at index 0"));
 }
 
-TEST_F(AdmissionTest, ContinuingChannelIsNeverRefusedForGood) {
+TEST_F(AdmissionTest, RunningChannelIsTakenOverByOverloadedMergers) {
   start_cluster(3);
   const ChannelId old_id = start_channel("news");
   for (const size_t index : {0, 1}) mergers_[index]->load.queueing_delay = max_queueing_delay;
   simulation_.run_for(5s);
   EXPECT_EQ(expect_error("other").code, ErrorCode::capacity_exhausted);
-  EXPECT_EQ(std::get<Error>(open_channel(make_request("news"), old_id)).code, ErrorCode::unavailable);
+  EXPECT_EQ(std::get<ChannelId>(open_channel(make_request("news"))), old_id);
+  kill_node(*mergers_[0]);
+  kill_node(*mergers_[2]);
+  add_merger(0).load.queueing_delay = max_queueing_delay;
+  simulation_.run_for(5s);
+  EXPECT_TRUE(report_stall({old_id}));
   EXPECT_EQ(get_entry(old_id).state, ChannelState::live);
 }
 
-TEST_F(AdmissionTest, SuccessorsTakeOverTheDiskReservation) {
-  start_cluster(3);
+TEST_F(AdmissionTest, TakeoversMoveTheDiskReservation) {
+  start_cluster(5);
   for (TestNode* merger : mergers_) merger->load.disk.capacity = 70'000'000;
   simulation_.run_for(1s);
-  ChannelId id = start_channel("news");
+  const ChannelId id = start_channel("news");
   for (int count = 0; count < 3; ++count) {
     EXPECT_THAT(expect_error("other").message, HasSubstr("merger disk exhausted"));
-    id = std::get<ChannelId>(open_channel(make_request("news"), id));
+    EXPECT_THAT(take_over_channel(id).retiring, testing::IsEmpty());
   }
 }
 
-TEST_F(AdmissionTest, RepairsAndSuccessorsUseFullyReservedDisks) {
+TEST_F(AdmissionTest, RepairsAndTakeoversUseFullyReservedDisks) {
   start_cluster(6);
   for (TestNode* merger : mergers_) merger->load.disk.capacity = 70'000'000;
   simulation_.run_for(1s);
@@ -178,18 +183,19 @@ TEST_F(AdmissionTest, RepairsAndSuccessorsUseFullyReservedDisks) {
   kill_node(get_node(replicas[0]));
   kill_node(get_node(replicas[2]));
   simulation_.run_for(1s);
-  EXPECT_GT(std::get<ChannelId>(open_channel(make_request("first"), id)), id);
+  EXPECT_TRUE(report_stall({id}));
 }
 
-TEST_F(AdmissionTest, LostIncarnationIsSupersededOnceEvenAtFullCapacity) {
+TEST_F(AdmissionTest, ChannelIsTakenOverOnceEvenAtFullCapacity) {
   start_with_video_pool(2, 1, 50us, 1);
-  const ChannelId old_id = start_channel("news");
-  EXPECT_EQ(start_channel("news"), old_id);
-  const auto new_id = std::get<ChannelId>(open_channel(make_request("news"), old_id));
-  EXPECT_GT(new_id, old_id);
-  EXPECT_EQ(std::get<ChannelId>(open_channel(make_request("news"), old_id)), new_id);
+  const ChannelId id = start_channel("news");
+  add_merger(0);
+  wait_for_nodes();
+  take_over_channel(id);
+  ingest_->directory->request_takeover({.channel = id, .stall_time = 10s, .is_log_behind = true});
   simulation_.run_for(30s);
-  EXPECT_EQ(get_entry(old_id).state, ChannelState::stopping);
+  EXPECT_EQ(start_channel("news"), id);
+  EXPECT_EQ(get_entry(id).generations.size(), 1);
 }
 
 }  // namespace

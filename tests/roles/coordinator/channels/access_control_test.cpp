@@ -131,7 +131,7 @@ TEST_F(AccessControlTest, BackupOfAnEndedBroadcastStartsNoIncarnation) {
   EXPECT_EQ(std::get<Error>(result).code, ErrorCode::channel_ended);
 }
 
-TEST_F(AccessControlTest, OperatorsSettingsCarryOverToANewIncarnation) {
+TEST_F(AccessControlTest, OperatorsSettingsSurviveATakeover) {
   ChannelRequest request = make_request("news");
   request.languages = {"it"};
   ASSERT_EQ(execute_request({AdminAction::create_channel, "news", request}), AdminOutcome::ok);
@@ -139,11 +139,11 @@ TEST_F(AccessControlTest, OperatorsSettingsCarryOverToANewIncarnation) {
   other_request.languages = {"es"};
   EXPECT_EQ(execute_request({AdminAction::create_channel, "news", other_request}), AdminOutcome::conflict);
 
-  const ChannelId first_id = get_view().find_channel_by_name("news")->id;
-  const ChannelEntry successor = get_entry(std::get<ChannelId>(open_channel(request, first_id)));
-  EXPECT_GT(successor.id, first_id);
-  EXPECT_TRUE(successor.config->is_created_by_operator);
-  EXPECT_EQ(successor.config->defaults, (ChannelSettings{"synthetic", {"it"}}));
+  add_merger(0);
+  wait_for_nodes();
+  const ChannelEntry channel = take_over_channel(get_view().find_channel_by_name("news")->id);
+  EXPECT_TRUE(channel.config.value().is_created_by_operator);
+  EXPECT_EQ(channel.config.value().defaults, (ChannelSettings{"synthetic", {"it"}}));
 }
 
 }  // namespace

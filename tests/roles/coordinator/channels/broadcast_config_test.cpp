@@ -8,8 +8,8 @@ namespace {
 
 class BroadcastConfigTest : public ControlPlaneTest {
  protected:
-  ChannelConfig open_config(ChannelId lost_incarnation = ChannelId::none) {
-    const OpenResult result = open_channel(request, lost_incarnation);
+  ChannelConfig open_config() {
+    const OpenResult result = open_channel(request);
     if (const Error* error = std::get_if<Error>(&result)) throw std::runtime_error(error->message);
     return get_entry(std::get<ChannelId>(result)).config.value();
   }
@@ -33,7 +33,7 @@ class BroadcastConfigTest : public ControlPlaneTest {
   ChannelRequest request = make_request("news");
 };
 
-TEST_F(BroadcastConfigTest, SuccessorKeepsItsConfigAfterThePipelineIsEditedAndRenamed) {
+TEST_F(BroadcastConfigTest, TakeoverKeepsTheConfigAfterThePipelineIsEditedAndRenamed) {
   start_cluster(5);
   request.pipeline = "synthetic";
   const ChannelConfig original = open_config();
@@ -41,30 +41,29 @@ TEST_F(BroadcastConfigTest, SuccessorKeepsItsConfigAfterThePipelineIsEditedAndRe
   policy_.pipelines.front().languages = {"es"};
   policy_.retention = 10s;
   restart_coordinators();
-  const ChannelId first_id = get_latest_id();
-  EXPECT_EQ(open_config(first_id), original);
-  EXPECT_GT(get_latest_id(), first_id);
+  EXPECT_EQ(take_over_channel(get_latest_id()).config, original);
+  EXPECT_EQ(open_config(), original);
 }
 
-TEST_F(BroadcastConfigTest, SuccessorKeepsItsPipelineAfterAnotherBecomesTheDefault) {
+TEST_F(BroadcastConfigTest, TakeoverKeepsThePipelineAfterAnotherBecomesTheDefault) {
   start_cluster(5);
   const SourceRate audio_rate = std::exchange(request.rates.audio, {});
   const ChannelConfig original = open_config();
   add_default_pipeline();
-  EXPECT_EQ(open_config(get_latest_id()), original);
+  EXPECT_EQ(take_over_channel(get_latest_id()).config, original);
   request.rates.audio = audio_rate;
-  EXPECT_EQ(open_config(get_latest_id()).tracks[video_track].name, "video");
+  EXPECT_EQ(open_config().tracks[video_track].name, "video");
 }
 
-TEST_F(BroadcastConfigTest, NewBroadcastReadsTheConfigurationEvenIfItNamesALostIncarnation) {
+TEST_F(BroadcastConfigTest, NewBroadcastReadsTheConfiguration) {
   start_cluster(5);
   open_config();
   add_default_pipeline();
   end_stream();
-  EXPECT_EQ(open_config(get_latest_id()).tracks[video_track].name, "unblurred");
+  EXPECT_EQ(open_config().tracks[video_track].name, "unblurred");
 }
 
-TEST_F(BroadcastConfigTest, SuccessorTakesOverTheReservationInAFullPool) {
+TEST_F(BroadcastConfigTest, TakeoverNeedsNoCapacityInAFullPool) {
   policy_.pipelines.front().stages.front().config.cpu_per_unit = 10ms;
   start_cluster(5, false);
   add_processors(Role::video_processor, 1, 1);
@@ -74,9 +73,7 @@ TEST_F(BroadcastConfigTest, SuccessorTakesOverTheReservationInAFullPool) {
   ASSERT_FALSE(open_channels(10).empty());
   policy_.pipelines.front().stages.front().config.cpu_per_unit = 9900us;
   restart_coordinators();
-  EXPECT_EQ(open_config(get_latest_id()), original);
-  request.languages = {"it"};
-  EXPECT_EQ(open_config(get_latest_id()).outputs.size(), 1);
+  EXPECT_EQ(take_over_channel(get_latest_id()).config, original);
 }
 
 TEST_F(BroadcastConfigTest, OperatorsSettingsOutlastStreamsUntilTheOperatorEndsThem) {
@@ -93,7 +90,7 @@ TEST_F(BroadcastConfigTest, OperatorsSettingsOutlastStreamsUntilTheOperatorEndsT
   }
   ASSERT_EQ(execute_request({AdminAction::end_channel, "news"}), AdminOutcome::ok);
   end_stream();
-  const ChannelConfig config = open_config(ChannelId{99});
+  const ChannelConfig config = open_config();
   EXPECT_EQ(config.request.playout_delay, 0s);
   EXPECT_FALSE(config.is_created_by_operator);
   EXPECT_EQ(config.operator_settings, ChannelSettings{});
@@ -172,13 +169,13 @@ TEST_F(BroadcastConfigTest, CreatedChannelWithoutRestrictionsIsRemoved) {
   EXPECT_TRUE(get_view().get_channels().empty());
 }
 
-TEST_F(BroadcastConfigTest, OperatorsSettingsOutlastAnInterruptedBroadcastAndAFailedStart) {
+TEST_F(BroadcastConfigTest, OperatorsSettingsOutlastAnExpiredBroadcastAndAFailedStart) {
   policy_.retention = 5s;
   start_cluster(3);
   ChannelRequest created = request;
   created.playout_delay = 8s;
   ASSERT_EQ(execute_request({AdminAction::create_channel, "news", created}), AdminOutcome::ok);
-  edit_report_ = [](ChannelReport& report) { report.is_ended = report.is_interrupted = true; };
+  edit_report_ = [](ChannelReport& report) { report.is_ended = true; };
   refresh_reports();
   simulation_.run_for(200s);
   ASSERT_EQ(get_view().get_channels().size(), 1);
@@ -244,8 +241,7 @@ TEST_F(BroadcastConfigTest, PriorityLastsForOneBroadcast) {
   open_config();
   const AdminRequest change{.action = AdminAction::set_priority, .name = "news", .priority = 7};
   ASSERT_EQ(execute_request(change), AdminOutcome::ok);
-  open_config(get_latest_id());
-  EXPECT_EQ(get_entry(get_latest_id()).priority, 7);
+  EXPECT_EQ(take_over_channel(get_latest_id()).priority, 7);
   end_stream();
   EXPECT_EQ(execute_request(change), AdminOutcome::conflict);
   open_config();

@@ -1,4 +1,3 @@
-#include "adapters/directory/incarnations.h"
 #include "roles/coordinator/control_plane_fixture.h"
 
 namespace tracksplit {
@@ -6,7 +5,7 @@ namespace {
 
 using ChannelEndTest = ControlPlaneTest;
 
-TEST_F(ChannelEndTest, InterruptedBroadcastDoesNotContinue) {
+TEST_F(ChannelEndTest, BroadcastWithoutACopyDoesNotContinue) {
   start_cluster(3);
   const ChannelId id = start_channel("news");
   for (TestNode* merger : mergers_) kill_node(*merger);
@@ -14,38 +13,32 @@ TEST_F(ChannelEndTest, InterruptedBroadcastDoesNotContinue) {
   for (TestNode* merger : mergers_)
     ASSERT_EQ(execute_request({AdminAction::remove_node, merger->entry.name}), AdminOutcome::ok);
   simulation_.run_for(1s);
-  ASSERT_TRUE(get_entry(id).is_interrupted);
+  ASSERT_EQ(get_entry(id).state, ChannelState::live);
 
   ASSERT_EQ(execute_request({AdminAction::end_channel, "news"}), AdminOutcome::ok);
+  simulation_.run_for(1s);
   for (int zone = 0; zone < 3; ++zone) add_merger(zone);
   wait_for_nodes();
-  EXPECT_FALSE(get_entry(id).is_interrupted);
+  EXPECT_FALSE(report_stall({id}));
+  EXPECT_EQ(get_entry(id).state, ChannelState::ended);
   EXPECT_EQ(std::get<Error>(open_channel(make_request("news"), id)).code, ErrorCode::channel_ended);
-  EXPECT_FALSE(get_entry(start_channel("news")).is_continuation_of(id));
+  EXPECT_GT(start_channel("news"), id);
 }
 
-TEST_F(ChannelEndTest, SalvageOfAnEndedShowPrecedesTheNextShow) {
-  start_cluster(3);
-  const ChannelId id = start_channel("news");
-  ASSERT_EQ(execute_request({AdminAction::end_channel, "news"}), AdminOutcome::ok);
-  const ChannelId next_id = start_channel("news");
-  const ChannelId salvage_id = get_entry(id).salvage_incarnation;
-  EXPECT_GT(salvage_id, id);
-  EXPECT_LE(to_integer(salvage_id) + salvage_incarnation_count, to_integer(next_id));
-}
-
-TEST_F(ChannelEndTest, StartingSuccessorIsWithdrawn) {
+TEST_F(ChannelEndTest, EndDuringATakeoverSurvivesIt) {
   start_cluster(5);
   const ChannelId id = start_channel("news");
-  edit_report_ = [id](ChannelReport& report) { report.is_started = report.channel == id; };
-  std::optional<OpenResult> result;
-  ingest_->directory->open_channel(make_request("news"), {id},
-                                   [&](const OpenResult& outcome) { result = outcome; });
-  simulation_.run_for(100ms);
-  ASSERT_GT(get_view().find_channel_by_name("news")->id, id);
+  const std::vector<NodeId> replicas = get_entry(id).replicas;
+  edit_report_ = [](ChannelReport& report) { report.settled_placement_version = 0; };
+  for (const size_t index : {0, 1}) kill_node(get_node(replicas[index]));
+  ASSERT_TRUE(report_stall({id}));
 
   ASSERT_EQ(execute_request({AdminAction::end_channel, "news"}), AdminOutcome::ok);
-  EXPECT_EQ(std::get<Error>(result.value()).code, ErrorCode::channel_ended);
+  edit_report_ = nullptr;
+  refresh_reports();
+  simulation_.run_for(100ms);
+  EXPECT_TRUE(get_entry(id).generations.at(0).is_established);
+  EXPECT_EQ(std::get<Error>(open_channel(make_request("news"), id)).code, ErrorCode::channel_ended);
   EXPECT_EQ(get_view().find_channel_by_name("news")->id, id);
   EXPECT_EQ(get_entry(id).state, ChannelState::stopping);
 }

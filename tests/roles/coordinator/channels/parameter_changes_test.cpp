@@ -6,9 +6,9 @@ namespace {
 
 using ParameterChangesTest = ControlPlaneTest;
 
-TEST_F(ParameterChangesTest, ChangeIsConfirmedOnlyIfTheSuccessorHasIt) {
+TEST_F(ParameterChangesTest, ChangeIsConfirmedOnlyByTheLeaderOfTheLatestGeneration) {
   start_cluster(5);
-  const ChannelId old_id = start_channel("news");
+  const ChannelId id = start_channel("news");
   ClusterClient client(simulation_.add_host("operator"), coordinator_addresses_);
   std::optional<AdminOutcome> outcome;
   client.execute_request({.action = AdminAction::set_parameters,
@@ -17,29 +17,22 @@ TEST_F(ParameterChangesTest, ChangeIsConfirmedOnlyIfTheSuccessorHasIt) {
                           .parameters = R"({"jitter_us": 77})"},
                          [&](const AdminResult& result) { outcome = result.outcome; });
   simulation_.run_for(100ms);
-  const ChannelEntry entry = get_entry(old_id);
-  for (const size_t index : {1, 2}) kill_node(get_node(entry.replicas[index]));
+  const std::vector<NodeId> replicas = get_entry(id).replicas;
+  const ChannelReport old_report{
+      .channel = id, .term = Term{9}, .is_started = true, .parameter_result = ParameterResult{.version = 1}};
+  edit_report_ = [](ChannelReport& report) { report.settled_placement_version = 0; };
+  for (const size_t index : {1, 2}) kill_node(get_node(replicas[index]));
+  ASSERT_TRUE(report_stall({id}));
+  get_node(replicas[0]).directory->report_channel(old_report);
   simulation_.run_for(100ms);
+  EXPECT_EQ(outcome, std::nullopt);
 
-  edit_report_ = [&](ChannelReport& report) { report.is_started = report.channel == old_id; };
-  ingest_->directory->open_channel(make_request("news"), {old_id}, [](const OpenResult&) {});
-  simulation_.run_for(100ms);
-  // The old leader reports the change while the successor starts.
-  edit_report_ = [&](ChannelReport& report) {
-    report.is_started = report.channel == old_id;
-    if (report.is_started) report.parameter_result = ParameterResult{.version = 1};
-  };
+  edit_report_ = [&](ChannelReport& report) { report.parameter_result = old_report.parameter_result; };
   refresh_reports();
   simulation_.run_for(100ms);
-  edit_report_ = nullptr;
-  refresh_reports();
-  simulation_.run_for(1s);
-
-  const ChannelEntry& successor = *get_view().find_channel_by_name("news");
-  ASSERT_NE(successor.id, old_id);
-  ASSERT_EQ(successor.state, ChannelState::live);
-  const std::string& parameters = successor.config.value().tracks[video_track].stage.parameters;
-  EXPECT_EQ(outcome.value() == AdminOutcome::ok, parameters.find(R"("jitter_us":77)") != std::string::npos);
+  EXPECT_EQ(outcome, AdminOutcome::ok);
+  EXPECT_NE(get_entry(id).config.value().tracks[video_track].stage.parameters.find(R"("jitter_us":77)"),
+            std::string::npos);
 }
 
 }  // namespace

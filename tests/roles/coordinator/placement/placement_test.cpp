@@ -225,24 +225,6 @@ TEST_F(PlacementTest, ChannelWithoutQuorumKeepsItsMembers) {
   EXPECT_EQ(get_entry(ChannelId{1}), before);
 }
 
-TEST_F(PlacementTest, AReportCancelsASuccessorOnlyIfAMajorityRuns) {
-  start_with_channels(6, 1);
-  const ChannelEntry channel = get_entry(ChannelId{1});
-  // A node sends only a report that has changed.
-  edit_report_ = [serial = uint64_t{0}](ChannelReport& report) mutable {
-    report.is_started = report.channel == ChannelId{1};
-    report.session_id = ++serial;
-  };
-  for (const bool has_majority : {true, false}) {
-    kill_node(get_node(channel.replicas[has_majority ? 1 : 2]));
-    ingest_->directory->open_channel(channel.config.value().request, {channel.id}, [](const OpenResult&) {});
-    simulation_.run_for(100ms);
-    refresh_reports();
-    simulation_.run_for(100ms);
-    EXPECT_EQ(get_view().find_channel_by_name(channel.name)->id == channel.id, has_majority);
-  }
-}
-
 TEST_F(PlacementTest, NewIdUnderTheSameNameMakesTheOldMergerLost) {
   start_with_channels(3, 6);
   TestNode& old_merger = *mergers_[0];
