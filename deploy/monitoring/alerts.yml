@@ -63,6 +63,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Channels have no output because two of their mergers are unreachable; restart them or add mergers."
+      - alert: TracksplitUnitsLost
+        expr: increase(tracksplit_lost_ranges_total[15m]) > 0
+        labels: {severity: critical, promise: "3"}
+        annotations:
+          summary: "A takeover found no copy of acknowledged units; the events channel.units_lost name the ranges."
       - alert: TracksplitChannelsWithoutEdge
         expr: tracksplit_no_edge_channels > 0
         for: 10s

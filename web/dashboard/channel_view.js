@@ -62,6 +62,7 @@ function listFacts(channel) {
     ["Ingest", channel.ingest],
     ["Mergers", channel.replicas.join(", ")],
     ["Incarnation", String(channel.incarnation)],
+    ["Generation", channel.generation && String(channel.generation)],
   ].filter(([, value]) => value);
 }
 

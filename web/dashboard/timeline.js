@@ -12,7 +12,8 @@ const MAX_EVENT_COUNT = 20_000;
 
 const EVENT_CLASSES = {
   "channel.degraded": "bad", "channel.fell_back": "bad", "node.failed": "bad", "channel.refused": "warning",
-  "channel.continued": "warning", "node.avoided": "warning", "channel.recovered": "good",
+  "channel.units_lost": "bad", "channel.taken_over": "warning", "node.avoided": "warning",
+  "channel.continued": "good", "channel.recovered": "good",
 };
 
 function createTime({ time }) {

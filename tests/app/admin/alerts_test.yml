@@ -25,6 +25,7 @@ tests:
       - {series: tracksplit_is_store_congested, values: 0x20 1x20}
       - {series: tracksplit_is_store_low_on_space, values: 0x20 1x20}
       - {series: tracksplit_certificate_expiry_timestamp_seconds, values: 1815600x41} # 21 days and 20 minutes
+      - {series: tracksplit_lost_ranges_total, values: 0x30 1x10}
       - {series: tracksplit_webhook_failures_total, values: 0x20 1+1x20}
       - {series: tracksplit_webhook_pending_events, values: 1x41}
     promql_expr_test:
@@ -44,6 +45,7 @@ tests:
           - {labels: '{alertname="TracksplitNoActiveCoordinator"}', value: 1}
           - {labels: '{alertname="TracksplitNodeUnavailable"}', value: 1}
           - {labels: '{alertname="TracksplitChannelsWithoutQuorum"}', value: 1}
+          - {labels: '{alertname="TracksplitUnitsLost"}', value: 1}
           - {labels: '{alertname="TracksplitChannelsWithoutEdge"}', value: 1}
           - {labels: '{alertname="TracksplitChannelsStalled"}', value: 1}
           - {labels: '{alertname="TracksplitChannelsSuspended"}', value: 1}
