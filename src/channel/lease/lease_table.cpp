@@ -48,6 +48,7 @@ LeaseTable::LeaseTable(const LeaseEnvironment& environment, ChannelId channel, T
     }
   }
   pending_tracks_ = get_all_tracks();
+  if (context_.follows_cut()) std::ranges::for_each(tracks_, &Track::mark_continuation);
   update_path_latencies();
 
   // The log does not say when the previous leader admitted a unit, so its age is estimated from its distance

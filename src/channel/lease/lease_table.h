@@ -39,11 +39,7 @@ class LeaseTable {
   /// Leaves the leases to the next leader. No call may follow.
   void detach_leases();
 
-  void follow_entry(const ChannelEntry& entry) {
-    context_.rank = get_channel_rank(entry);
-    context_.follows_interruption = entry.follows_interruption;
-  }
-  void mark_continuation() { std::ranges::for_each(tracks_, &Track::mark_continuation); }
+  void follow_entry(const ChannelEntry& entry) { context_.rank = get_channel_rank(entry); }
   /// A channel with viewers runs a duplicate of its video track where capacity is idle.
   void set_viewer_count(uint32_t viewer_count) { tracks_[video_track].set_viewer_count(viewer_count); }
 

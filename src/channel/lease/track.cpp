@@ -455,7 +455,7 @@ bool Track::offer_candidate(Reservation reservation, Instant now, MoveReason mov
                          .track = std::move(offered),
                          .rank = context_.rank,
                          .eviction = target.eviction,
-                         .may_lack_history = source_ == Source::video && context_.follows_interruption &&
+                         .may_lack_history = source_ == Source::video && context_.follows_cut() &&
                                              buffers_.get_units().video.get_first() == Position{},
                          .has_bursty_input = has_bursty_input_};
   candidate_ = std::make_unique<Lease>(std::move(processor), offer, context_.effects, now);

@@ -44,9 +44,11 @@ struct TrackContext : LeaseEnvironment {
   /// The entries that this term has inherited are committed.
   bool is_term_committed = false;
   ChannelRank rank{};
-  bool follows_interruption = false;
   /// Of the latest unit of either source, or the start of the term.
   Instant last_admission_time;
+
+  /// A lossy takeover precedes this term, so the broadcast is under way even if the log has no unit.
+  bool follows_cut() const { return !state.get_takeovers().cuts.empty(); }
 };
 
 /// The holder is the lease of the track's latest grant. The candidate is a second lease, with a higher epoch,
@@ -91,7 +93,7 @@ class Track {
   /// Leaves the holder to the next leader. No call may follow.
   void detach_leases();
 
-  /// Viewers of an earlier incarnation are waiting, so the first units cannot take a slow stage's whole
+  /// Viewers of an earlier generation are waiting, so the first units cannot take a slow stage's whole
   /// latency. A bursty stage is unlikely to answer in that time at all.
   void mark_continuation() {
     if (get_watermark() < Position{lane_.count})

@@ -15,8 +15,8 @@ constexpr Duration min_shortage_duration = LeaseTiming::max_replay_time;
 Track::Target Track::choose_full_processor(const PlacementRequest& request, Instant now) {
   if (is_preemptible(request.reservation)) return {};
   if (state_ == TrackState::moving) return {share_holder_reservation()};
-  // Viewers are waiting, and the predecessor releases its processors once this incarnation is live.
-  if (is_new() && context_.follows_interruption) return {};
+  // Viewers are waiting, and the leases of the earlier generation are about to release their processors.
+  if (is_new() && context_.follows_cut()) return {};
   // A hedge against a processor that still works does not justify disturbing other tracks.
   if (holder_ && holder_->get_processor().is_responsive() && !holder_->is_displaced() &&
       !holder_->get_processor().is_draining()) {

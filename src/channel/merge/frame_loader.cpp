@@ -21,15 +21,6 @@ bool FrameLoader::add_record(const ChannelConfig& config, LogIndex index, const 
   return true;
 }
 
-std::vector<Unit> FrameLoader::list_last_frames() const {
-  auto first = frames_.end();
-  while (first != frames_.begin() && (first == frames_.end() || std::prev(first)->first + 1 == first->first))
-    --first;
-  std::vector<Unit> frames;
-  for (; first != frames_.end(); ++first) frames.push_back(first->second.unit);
-  return frames;
-}
-
 void FrameLoader::fill_buffers(TrackBuffers& buffers) const {
   for (const auto& [position, frame] : frames_)
     buffers.add_unit(frame.index, {position, frame.unit, frame.arrival});

@@ -15,9 +15,6 @@ class FrameLoader {
 
   /// Adds everything to `buffers`, which must have no frame yet.
   void fill_buffers(TrackBuffers& buffers) const;
-  /// Returns the consecutive frames that end with the last one.
-  std::vector<Unit> list_last_frames() const;
-  const std::map<Position, LoggedUnit>& get_frames() const { return frames_; }
 
  private:
   std::map<Position, LoggedUnit> frames_;

@@ -8,6 +8,8 @@ namespace {
 /// About one second, which bounds the entries that a new leader must apply in full.
 constexpr BundleIndex checkpoint_bundle_interval = 32;
 constexpr uint64_t max_checkpoint_entry_interval = 4096;
+constexpr size_t max_cut_count = 64;
+constexpr size_t max_loss_count = 16;
 
 ChannelSnapshot create_initial_snapshot(const ChannelConfig& config) {
   ChannelSnapshot snapshot{.leases = std::vector<TrackLease>(config.tracks.size())};
@@ -19,6 +21,24 @@ ChannelSnapshot create_initial_snapshot(const ChannelConfig& config) {
 }
 
 }  // namespace
+
+void TakeoverHistory::apply_record(const GenerationRecord& record) {
+  is_last_lossless = record.is_lossless;
+  if (record.is_lossless) return;
+  cuts.push_back(record.cut);
+  if (cuts.size() <= max_cut_count) return;
+  // The cursors of generation zero must still respect the forgotten cut.
+  cuts[1].shared_bundle_ends.resize(
+      std::min(cuts[0].shared_bundle_ends.size(), cuts[1].shared_bundle_ends.size()));
+  for (size_t output = 0; BundleIndex & end : cuts[1].shared_bundle_ends)
+    end = std::min(end, cuts[0].shared_bundle_ends[output++]);
+  cuts.erase(cuts.begin());
+}
+
+void TakeoverHistory::apply_record(const LossRecord& record) {
+  losses.insert(losses.end(), record.ranges.begin(), record.ranges.end());
+  if (losses.size() > max_loss_count) losses.erase(losses.begin(), losses.end() - max_loss_count);
+}
 
 MergeState::MergeState(const ChannelConfig& config)
     : MergeState(config, LogIndex{1}, LogIndex{}, create_initial_snapshot(config)) {}
@@ -35,6 +55,7 @@ MergeState::MergeState(const ChannelConfig& config, LogIndex first_index, LogInd
       buffers_(config, snapshot.first_positions, snapshot.history_frame_count),
       outputs_(config, std::move(snapshot.outputs)),
       leases_(std::move(snapshot.leases)),
+      takeovers_(std::move(snapshot.takeovers)),
       next_index_(first_index),
       checkpoint_index_(checkpoint_index),
       checkpoint_bundle_(outputs_.get_slowest_bundle()) {
@@ -74,6 +95,8 @@ void MergeState::apply_record(const Record& record, std::vector<Release>& releas
   } else {
     std::visit(
         [&]<class Type>(const Type& value) {
+          if constexpr (requires { takeovers_.apply_record(value); }) takeovers_.apply_record(value);
+          if constexpr (std::is_same_v<Type, LossRecord>) outputs_.add_losses(value.ranges);
           if constexpr (requires { input_.apply_record(value); }) {
             input_.apply_record(value);
           } else if constexpr (std::is_same_v<Type, GrantRecord>) {
@@ -173,8 +196,10 @@ CheckpointRecord MergeState::create_checkpoint(LogIndex commit_index) const {
   CheckpointRecord checkpoint{.replay_from = next_index_,
                               .next_bundle = outputs_.get_fastest_bundle(),
                               .output_time = get_outputs().slowest_time,
-                              .commit_index = commit_index};
-  ChannelSnapshot snapshot{.input = input_, .outputs = get_outputs(), .leases = leases_};
+                              .commit_index = commit_index,
+                              .has_stream_end = input_.is_ended};
+  ChannelSnapshot snapshot{
+      .input = input_, .outputs = get_outputs(), .leases = leases_, .takeovers = takeovers_};
   for (const Source source : all_sources) {
     const auto& units = buffers_.get_units()[source];
     const Position first = units.get_first();

@@ -16,6 +16,19 @@ struct TrackLease {
   CandidateRecord inherited_candidate;
 };
 
+/// What the log says about its takeovers.
+struct TakeoverHistory {
+  static constexpr size_t base_field_count = 3;
+  /// Of the latest lossy ones, the oldest first.
+  std::vector<OutputCut> cuts;
+  /// Of the latest LossRecords, the oldest first.
+  std::vector<LostRange> losses;
+  bool is_last_lossless = false;
+
+  void apply_record(const GenerationRecord& record);
+  void apply_record(const LossRecord& record);
+};
+
 /// The state in a CheckpointRecord. Units and decisions are not part of it: a replay reloads them from the
 /// entries before the checkpoint. Its layout is part of the stored format.
 struct ChannelSnapshot {
@@ -28,6 +41,7 @@ struct ChannelSnapshot {
   uint64_t history_frame_count = 0;
   /// A RetainedFrameRecord has repeated one of the buffered frames.
   bool has_retained_frames = false;
+  TakeoverHistory takeovers;
 };
 
 /// The deterministic state machine of a channel log: entries in, bundles out. Every replica that applies the
@@ -47,6 +61,7 @@ class MergeState {
   const InputState& get_input() const { return input_; }
   const TrackBuffers& get_buffers() const { return buffers_; }
   const OutputProgress& get_outputs() const { return outputs_.get_progress(); }
+  const TakeoverHistory& get_takeovers() const { return takeovers_; }
   const TrackLease& get_lease(TrackIndex track) const { return leases_[track]; }
 
   void prefetch_members() const {
@@ -76,6 +91,7 @@ class MergeState {
   TrackBuffers buffers_;
   OutputMerger outputs_;
   std::vector<TrackLease> leases_;
+  TakeoverHistory takeovers_;
   LogIndex next_index_;
   LogIndex checkpoint_index_;
   BundleIndex checkpoint_bundle_;

@@ -86,7 +86,6 @@ void OutputMerger::plan_bundles(const TrackBuffers& buffers, const InputState& i
   }
   if (input.is_ended) {
     final_bundle_ = bundle_ends_.get_end();
-    is_interrupted_ = input.is_interrupted;
     bundle_ends_.push_back(get_bundle_start(*final_bundle_));
   }
 }
@@ -115,6 +114,7 @@ void OutputMerger::release_bundles(const TrackBuffers& buffers, std::vector<Rele
         VideoRelease video = build_video(buffers, fastest_bundle_++);
         if (video.video.frames.empty()) video.held_picture = build_held_picture(buffers, video.bundle);
         describe_arrival(buffers, video);
+        take_due_losses(video);
         if (video.is_join_point) progress_.last_join_bundle = video.bundle;
         releases.emplace_back(std::move(video));
       }
@@ -132,7 +132,7 @@ void OutputMerger::release_bundles(const TrackBuffers& buffers, std::vector<Rele
   bundle_ends_.drop_before(slowest);
   if (final_bundle_ && slowest > *final_bundle_) {
     progress_.is_finished = true;
-    releases.emplace_back(EndRelease{is_interrupted_});
+    releases.emplace_back(EndRelease{});
   }
 }
 
@@ -161,6 +161,16 @@ VideoRelease OutputMerger::build_video(const TrackBuffers& buffers, BundleIndex 
   release.video.frames.push_back(std::move(frame));
   release.is_join_point = release.video.frames.front().unit.has_flag(unit_flags::keyframe);
   return release;
+}
+
+void OutputMerger::take_due_losses(VideoRelease& release) {
+  std::erase_if(progress_.pending_losses, [&](const LostRange& range) {
+    // A bundle's audio can be up to max_skew ahead of its timestamp.
+    const bool is_due =
+        range.first_timestamp <= release.timestamp + max_skew || release.bundle == final_bundle_;
+    if (is_due) release.losses.push_back(range);
+    return is_due;
+  });
 }
 
 void OutputMerger::describe_arrival(const TrackBuffers& buffers, VideoRelease& release) const {
@@ -198,7 +208,7 @@ BundleVideo OutputMerger::build_held_picture(const TrackBuffers& buffers, Bundle
   for (Position position = start.video;
        frames.empty() || !frames.back().unit.has_flag(unit_flags::keyframe);) {
     if (position == buffers.get_first_frame() || frames.size() >= max_held_frame_count) return {};
-    // The references before an incarnation's first frame have no output of their own.
+    // The references before a log's first frame have no output of their own.
     if (buffers.get_units().video[--position].unit.has_flag(unit_flags::decode_only)) return {};
     if (is_private_frame(config_, frames.emplace_back(buffers.get_output(video_track, position)))) return {};
     const std::vector<OutputUnit> references = buffers.list_reference_frames(position, false);

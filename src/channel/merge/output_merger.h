@@ -32,9 +32,7 @@ struct AudioRelease {
 };
 
 /// Follows the last bundle of the last output.
-struct EndRelease {
-  bool is_interrupted = false;
-};
+struct EndRelease {};
 
 using Release = std::variant<VideoRelease, AudioRelease, EndRelease>;
 
@@ -56,6 +54,8 @@ struct OutputProgress {
   std::optional<Position> restart_position;
   /// See TermStartRecord.
   std::vector<uint8_t> caption_waiting_outputs;
+  /// The lost ranges that no bundle has named yet. The final bundle names all that are left.
+  std::vector<LostRange> pending_losses;
 };
 
 /// Releases each output's bundles as the watermarks of that output's own tracks pass them.
@@ -84,6 +84,9 @@ class OutputMerger {
   void enable_caption_waits(const std::vector<uint8_t>& output_indexes) {
     if (!output_indexes.empty()) progress_.caption_waiting_outputs = output_indexes;
   }
+  void add_losses(const std::vector<LostRange>& ranges) {
+    progress_.pending_losses.insert(progress_.pending_losses.end(), ranges.begin(), ranges.end());
+  }
   void release_bundles(const TrackBuffers& buffers, std::vector<Release>& releases);
 
  private:
@@ -91,6 +94,7 @@ class OutputMerger {
   bool is_releasable(const TrackBuffers& buffers, size_t output_index) const;
   SourceTime get_bundle_time(const TrackBuffers& buffers, BundleIndex bundle) const;
   VideoRelease build_video(const TrackBuffers& buffers, BundleIndex bundle) const;
+  void take_due_losses(VideoRelease& release);
   void describe_arrival(const TrackBuffers& buffers, VideoRelease& release) const;
   /// Returns no frames unless `bundle`, which has no video, is due to repeat a public picture.
   BundleVideo build_held_picture(const TrackBuffers& buffers, BundleIndex bundle) const;
@@ -103,7 +107,6 @@ class OutputMerger {
   BundleIndex fastest_bundle_ = 0;
   /// The bundle after the end of the stream, which holds no unit and carries the remaining captions.
   std::optional<BundleIndex> final_bundle_;
-  bool is_interrupted_ = false;
   /// Of the InputState. A log without it has no held pictures.
   bool keeps_references_ = false;
 };

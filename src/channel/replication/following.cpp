@@ -6,16 +6,22 @@ std::optional<AppendReply> Following::handle_append(Append message) {
   is_needed_ = message.is_receiver_needed;
   is_leader_suspected_ = message.is_sender_isolated;
   const EntryId previous = message.suffix.previous;
+  const uint32_t generation = get_generation_number(message.term);
+  // A takeover reads the commit index as that of the log's own generation.
+  const auto advance_commit_index = [&](LogIndex matched_index) {
+    if (log_.get_generation() == generation)
+      log_.advance_commit_index(std::min(message.commit_index, matched_index));
+  };
   if (environment_.is_store_congested) {
     // The commit index still advances, because retention depends on it and may free the space that ends the
     // congestion.
     const EntryId match = log_.find_possible_match(previous);
-    if (match.term == previous.term) log_.advance_commit_index(std::min(message.commit_index, match.index));
+    if (match.term == previous.term) advance_commit_index(match.index);
     return AppendReply{.round = message.round, .status = AppendStatus::not_ready};
   }
 
   const LogIndex last_index = previous.index + message.suffix.entries.count;
-  if (!log_.merge_suffix(std::move(message.suffix))) {
+  if (!log_.merge_suffix(std::move(message.suffix), generation)) {
     return AppendReply{.round = message.round,
                        .status = AppendStatus::mismatch,
                        .position = log_.find_possible_match(previous)};
@@ -26,7 +32,7 @@ std::optional<AppendReply> Following::handle_append(Append message) {
   if (is_catching_up_) environment_.extend_head_copy();
   round_ = message.round;
   matched_index_ = std::max(matched_index_, last_index);
-  log_.advance_commit_index(std::min(message.commit_index, matched_index_));
+  advance_commit_index(matched_index_);
   return std::nullopt;
 }
 

@@ -45,6 +45,9 @@ void LogOutline::add_entry(LogIndex index, const LogEntry& entry) {
     term_starts_.push_back({index, entry.term});
   } else if (const auto* membership = std::get_if<Membership>(&entry.record)) {
     memberships_.push_back({index, *membership});
+  } else if (const auto* generation = std::get_if<GenerationRecord>(&entry.record)) {
+    term_starts_.push_back({index, entry.term});
+    memberships_.push_back({index, generation->membership});
   } else if (const auto* checkpoint = std::get_if<CheckpointRecord>(&entry.record)) {
     checkpoints_.push_back({index, *checkpoint});
     // A slice would pin a whole receive buffer for the retention time.

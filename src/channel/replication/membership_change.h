@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "protocol/stored/directory_entries.h"
 #include "protocol/stored/log_records.h"
 
 namespace tracksplit {
@@ -11,8 +12,8 @@ struct Placement {
   uint32_t version = 0;
   std::vector<NodeId> replicas;
   std::vector<NodeId> retiring;
-  /// The holder that serves the log while it has no leader.
-  NodeId last_copy = NodeId::none;
+  /// See ChannelEntry::generations.
+  std::vector<GenerationEntry> generations;
 };
 
 /// Returns the next step from the committed membership `current` toward `placement`, if one is possible now.

@@ -10,6 +10,22 @@ constexpr uint32_t recovery_term_step = 256;
 
 }  // namespace
 
+std::optional<EntryId> merge_fetched_entries(const ReplicaEnvironment& environment, ReplicaLog& log,
+                                             RecoveryEntries message) {
+  // Merging may truncate the local log. That is safe only if the sender's log is more current, because it
+  // then holds every committed entry.
+  if (message.last_entry <= log.get_last_entry() || message.suffix.entries.count == 0 ||
+      environment.is_store_congested)
+    return std::nullopt;
+  const EntryId previous = message.suffix.previous;
+  const EntryId last_received{decode_entries(message.suffix.entries).back().term,
+                              previous.index + message.suffix.entries.count};
+  if (!log.merge_suffix(std::move(message.suffix), get_generation_number(message.last_entry.term)))
+    return log.find_possible_match(previous);
+  log.advance_commit_index(log.get_recorded_commit_index());
+  return last_received;
+}
+
 Recovery::Recovery(ReplicaEnvironment& environment, ReplicaLog& log, const Placement& placement)
     : environment_(environment), log_(log), placement_(placement) {
   start_round();
@@ -22,26 +38,8 @@ void Recovery::start_round() {
   next_query_time_ = {};
 }
 
-bool Recovery::may_receive_entries() const {
-  return std::ranges::any_of(list_possible_holders(log_.get_membership(), placement_), [&](NodeId peer) {
-    if (peer == environment_.self || environment_.is_lost(peer)) return false;
-    const auto found = peer_last_entries_.find(peer);
-    if (found == peer_last_entries_.end()) return environment_.now < first_answer_deadline_;
-    return found->second > log_.get_last_entry() && environment_.is_up(peer);
-  });
-}
-
-bool Recovery::may_fetch() const {
-  if (has_adopted_term()) return true;
-  // The deadline only avoids a duplicate of a leader's transfer, and a log with a last copy has no leader.
-  return (environment_.now >= first_answer_deadline_ || answers_.contains(placement_.last_copy)) &&
-         find_most_current_peer() != NodeId::none &&
-         !is_voter(get_most_current_membership(), environment_.self);
-}
-
 void Recovery::handle_tick(bool has_leader) {
   const Instant now = environment_.now;
-  first_answer_deadline_ = std::min(first_answer_deadline_, now + environment_.timing.get_stall_timeout());
   if (has_leader && !is_unverifiable_) last_progress_time_ = now;
   // Without progress, a new round starts: the peer that reported the required entry may have crashed before
   // syncing it, or a later membership may omit the lost voter.
@@ -54,8 +52,7 @@ void Recovery::handle_tick(bool has_leader) {
     }
   }
   // The fetch continues during a reopened round, which may never complete because a member has failed.
-  if (!may_fetch() || has_required_entry() || has_leader || now < next_fetch_time_) return;
-  if (!has_adopted_term()) source_ = find_most_current_peer();
+  if (!has_adopted_term() || has_required_entry() || has_leader || now < next_fetch_time_) return;
   send_fetch(log_.get_last_entry());
 }
 
@@ -68,7 +65,6 @@ void Recovery::repeat_query(NodeId peer) {
 std::optional<Term> Recovery::handle_answer(NodeId peer, const RecoveryAnswer& answer) {
   if (!is_round_open_ || answer.nonce != nonce_) return std::nullopt;
   answers_[peer] = answer;
-  peer_last_entries_[peer] = answer.last_entry;
   return evaluate_answers();
 }
 
@@ -145,9 +141,18 @@ std::optional<Term> Recovery::evaluate_answers() {
   const auto is_unknown = [&](NodeId node) {
     return !answers_.contains(node) || !answers_.at(node).is_recovered;
   };
-  if (!has_all_answers(membership) &&
-      (is_voter(membership, environment_.self) || is_majority(membership.voters, is_unknown) ||
-       is_majority(membership.outgoing_voters, is_unknown))) {
+  Term term = log_.get_state().term;
+  EntryId last_entry = log_.get_last_entry();
+  for (const auto& [peer, answer] : answers_) {
+    term = std::max(term, answer.term);
+    last_entry = std::max(last_entry, answer.last_entry);
+  }
+  // The members of an earlier generation do not know what this replica has done in a later one.
+  const bool is_membership_obsolete = get_generation_number(last_entry.term) < get_generation_number(term);
+  if (is_membership_obsolete ||
+      (!has_all_answers(membership) &&
+       (is_voter(membership, environment_.self) || is_majority(membership.voters, is_unknown) ||
+        is_majority(membership.outgoing_voters, is_unknown)))) {
     // Queries again: a peer may have recovered, or removed the unreachable node from its membership.
     if (environment_.now - last_progress_time_ > environment_.timing.get_heartbeat_interval()) {
       last_progress_time_ = environment_.now;
@@ -164,11 +169,9 @@ std::optional<Term> Recovery::evaluate_answers() {
       environment_.now +
       (is_voter(membership, environment_.self) ? 0us : environment_.timing.get_reply_timeout());
   source_ = find_most_current_peer();
-  required_entry_ = source_ == NodeId::none ? log_.get_last_entry() : answers_.at(source_).last_entry;
-  Term term = log_.get_state().term;
+  required_entry_ = last_entry;
   other_sources_.clear();
   for (const auto& [peer, answer] : answers_) {
-    term = std::max(term, answer.term);
     if (answer.is_recovered && is_voter(membership, peer)) other_sources_.push_back(peer);
   }
   const bool has_vote = is_voter(membership, environment_.self);
@@ -195,16 +198,11 @@ NodeId Recovery::choose_fetch_peer() {
 }
 
 void Recovery::handle_entries(RecoveryEntries message) {
-  // Merging may truncate the local log. That is safe only if the sender's log is more current, because it
-  // then holds every committed entry.
-  if (!may_fetch() || message.nonce != nonce_ || message.last_entry <= log_.get_last_entry()) return;
-  if (message.suffix.entries.count == 0 || environment_.is_store_congested) return;
+  if (!has_adopted_term() || message.nonce != nonce_) return;
+  const std::optional<EntryId> position = merge_fetched_entries(environment_, log_, std::move(message));
+  if (!position) return;
   last_progress_time_ = environment_.now;
-  const EntryId previous = message.suffix.previous;
-  const EntryId last_received{decode_entries(message.suffix.entries).back().term,
-                              previous.index + message.suffix.entries.count};
-  const bool is_merged = log_.merge_suffix(std::move(message.suffix));
-  if (!has_required_entry()) send_fetch(is_merged ? last_received : log_.find_possible_match(previous));
+  if (!has_required_entry()) send_fetch(*position);
 }
 
 }  // namespace tracksplit

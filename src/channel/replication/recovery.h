@@ -9,11 +9,15 @@
 
 namespace tracksplit {
 
+/// Merges the reply to a RecoveryFetch. Returns the position of the next fetch, or nothing if it is unusable.
+std::optional<EntryId> merge_fetched_entries(const ReplicaEnvironment& environment, ReplicaLog& log,
+                                             RecoveryEntries message);
+
 /// The restart rule. A replica cannot tell whether its disk was rolled back, so it may have forgotten a vote
 /// or an entry that it acknowledged. Each of those is also known to another member of the quorum that relied
 /// on it. The replica therefore learns the highest term from its peers before it accepts an append, and holds
 /// a log as current as theirs before it votes. If only a lost voter could confirm its log, it does not vote
-/// again: new entries might replace ones that viewers have received.
+/// again: new entries might replace ones that viewers have received. The result holds for one generation.
 class Recovery {
  public:
   /// `placement` follows the directory. Its nodes are asked too, in case the log names no live member.
@@ -21,14 +25,7 @@ class Recovery {
 
   /// The replica has adopted the highest term, so it may follow a leader.
   bool has_adopted_term() const { return required_entry_.has_value(); }
-  /// This replica and lost voters form a majority, which may have committed entries that no disk holds now.
-  bool is_unverifiable() const { return is_unverifiable_; }
   bool is_complete() const { return has_required_entry() && !is_unverifiable_; }
-  /// A replica that is no voter copies the most current log even if too few peers answer, so that a log
-  /// without a quorum regains a second disk. The copy alone does not let it follow a leader or vote.
-  bool may_fetch() const;
-  /// A reachable peer has a more current log, or some peer has had no time to answer yet.
-  bool may_receive_entries() const;
 
   void handle_tick(bool has_leader);
   /// `peer` evidently has a replica now, so an unanswered query is worth repeating at once.
@@ -55,12 +52,10 @@ class Recovery {
   uint64_t nonce_ = 0;
   bool is_round_open_ = false;
   std::map<NodeId, RecoveryAnswer> answers_;
-  /// From each peer's latest answer in any round.
-  std::map<NodeId, EntryId> peer_last_entries_;
-  Instant first_answer_deadline_ = Instant::max();
   /// The members whose loss was known when the round started.
   std::set<NodeId> lost_members_;
   bool has_skipped_terms_ = false;
+  /// This replica and lost voters form a majority, which may have committed entries that no disk holds now.
   bool is_unverifiable_ = false;
   std::optional<EntryId> required_entry_;
   NodeId source_ = NodeId::none;

@@ -34,6 +34,11 @@ Following* Replica::find_following(NodeId leader) {
 
 void Replica::observe_term(Term term) {
   if (term <= get_term()) return;
+  const bool is_new_generation = get_generation_number(term) > get_generation_number(get_term());
+  if (is_new_generation) {
+    unanswered_seal_.reset();
+    restart_recovery(get_generation_number(term));
+  }
   // A recovering replica may have voted in this term before it restarted.
   log_.set_term(term, is_recovering() ? environment_.self : NodeId::none);
   unsent_vote_ = NodeId::none;
@@ -71,6 +76,7 @@ void Replica::send_append_reply(NodeId peer, AppendReply reply) {
 }
 
 void Replica::handle_message(NodeId peer, Append message) {
+  if (get_generation_number(message.term) > get_generation_number(get_term())) observe_term(message.term);
   if (message.term < get_term() || (is_recovering() && !recovery_->has_adopted_term()))
     return send_append_reply(peer, {.round = message.round, .status = AppendStatus::not_ready});
   observe_term(message.term);
@@ -80,7 +86,9 @@ void Replica::handle_message(NodeId peer, Append message) {
   if (following == nullptr) following = &state_.emplace<Following>(environment_, log_, peer);
   // This timeout detects a leader that has resigned. A failed leader is detected sooner, through its link.
   campaign_time_ = environment_.now + environment_.timing.get_stall_timeout();
+  const uint64_t truncation_count = log_.get_truncation_count();
   if (const auto refusal = following->handle_append(std::move(message))) send_append_reply(peer, *refusal);
+  withdraw_trust_if_truncated(truncation_count);
   finish_recovery_if_complete();
 }
 
@@ -109,7 +117,10 @@ void Replica::handle_read(const LogRead& read, LogSuffix suffix) {
 
 void Replica::handle_link_up(NodeId peer) {
   if (const auto query = unanswered_queries_.extract(peer)) handle_message(peer, query.mapped());
-  if (is_recovering() && (is_voter(log_.get_membership(), peer) || contains_node(placement_.replicas, peer)))
+  if (auto* takeover = std::get_if<Takeover>(&state_)) takeover->handle_link_up(peer);
+  send_seal_answers();
+  if (is_recovering() && !is_detached() &&
+      (is_voter(log_.get_membership(), peer) || contains_node(placement_.replicas, peer)))
     recovery_->repeat_query(peer);
 }
 
@@ -137,6 +148,8 @@ void Replica::handle_tick() {
     if (!leadership->handle_tick()) become_leaderless(environment_.timing.get_election_timeout());
     return;
   }
+  if (auto* takeover = std::get_if<Takeover>(&state_)) return takeover->handle_tick();
+  if (is_detached()) return;
   // A new term would void the vote that is being synced.
   if (environment_.now >= campaign_time_ && (log_.is_state_synced() || has_live_leader())) abandon_leader();
   if (is_recovering()) {
@@ -146,7 +159,8 @@ void Replica::handle_tick() {
 }
 
 bool Replica::flush() {
-  if (log_.get_state().is_history_missing) {
+  send_seal_answers();
+  if (log_.get_state().is_history_missing && !is_detached()) {
     if (backfill_ == nullptr) backfill_ = std::make_unique<Backfill>(environment_, log_, placement_);
     // On a slow link, is_copying_head() expires between two chunks of the head, and history would delay them.
     const auto* following = std::get_if<Following>(&state_);
@@ -181,8 +195,9 @@ bool Replica::flush() {
 
 bool Replica::can_campaign() const {
   const Membership& membership = log_.get_membership();
-  return !is_recovering() && is_voter(membership, environment_.self) &&
-         !lacks_second_disk(environment_, membership, placement_);
+  // Without the generation's record, the membership is that of a sealed generation.
+  return !is_recovering() && log_.get_generation() == get_generation_number(get_term()) &&
+         is_voter(membership, environment_.self) && !lacks_second_disk(environment_, membership, placement_);
 }
 
 void Replica::delay_campaign(Duration min_delay) {
@@ -214,7 +229,7 @@ void Replica::count_votes() {
 }
 
 bool Replica::should_grant_pre_vote(NodeId peer, const VoteRequest& request) const {
-  if (has_live_leader() || request.term <= get_term() || !log_.is_state_synced() ||
+  if (has_live_leader() || is_taking_over() || request.term <= get_term() || !log_.is_state_synced() ||
       !is_candidate_current(log_, environment_.self, request.last_entry))
     return false;
   // Two followers that campaign together would split the vote, so at first the lower-ranked one yields.
@@ -228,6 +243,8 @@ bool Replica::should_grant_pre_vote(NodeId peer, const VoteRequest& request) con
 }
 
 void Replica::handle_message(NodeId peer, const VoteRequest& message) {
+  // A later generation may need the restart rule first.
+  if (get_generation_number(message.term) > get_generation_number(get_term())) return;
   if (is_recovering()) return;
   const auto yield_to_peer = [&] {
     become_leaderless(environment_.timing.get_election_timeout(get_leaderless_time()));
@@ -282,26 +299,34 @@ void Replica::handle_message(NodeId peer, const RecoveryQuery& message) {
   environment_.send(peer, RecoveryAnswer{log_.get_channel(), message.nonce, get_term(), !is_recovering(),
                                          log_.get_last_entry(), log_.get_membership(),
                                          log_.get_state().created_placement_version});
-  if (is_recovering()) recovery_->repeat_query(peer);
+  if (is_recovering() && !is_detached()) recovery_->repeat_query(peer);
   if (is_leader()) std::get<Leadership>(state_).get_replicator().restart_follower(peer);
 }
 
 void Replica::handle_message(NodeId peer, const RecoveryAnswer& message) {
-  if (is_recovering()) adopt_recovered_term(recovery_->handle_answer(peer, message));
+  if (!is_recovering() || is_detached()) return;
+  if (get_generation_number(message.term) > get_generation_number(get_term()))
+    return observe_term(message.term);
+  adopt_recovered_term(recovery_->handle_answer(peer, message));
 }
 
 void Replica::handle_message(NodeId peer, const RecoveryFetch& message) {
-  // A spare may take over as the last copy, and must then serve the same salvage at the same indexes.
-  const LogIndex base_index = is_leader() ? log_.find_head_base() : log_.find_salvage_base();
-  const LogIndex first_index = std::max(log_.find_possible_match(message.position).index, base_index) + 1;
+  const LogIndex first_index =
+      std::max(log_.find_possible_match(message.position).index, log_.find_head_base()) + 1;
   environment_.effects.reads.push_back({LogRead::Purpose::recovery, peer, message.nonce, first_index});
 }
 
-void Replica::handle_message(NodeId, RecoveryEntries message) {
+void Replica::handle_message(NodeId peer, RecoveryEntries message) {
   // While a leader is known, only it may change the log, or an acknowledgement could become untrue.
-  if (!is_recovering() || !recovery_->may_fetch() || has_live_leader()) return;
+  if (!is_taking_over() && (!is_recovering() || !recovery_->has_adopted_term() || has_live_leader())) return;
   observe_term(message.term);
-  recovery_->handle_entries(std::move(message));
+  const uint64_t truncation_count = log_.get_truncation_count();
+  if (auto* takeover = std::get_if<Takeover>(&state_)) {
+    takeover->handle_entries(peer, std::move(message));
+  } else if (is_recovering()) {
+    recovery_->handle_entries(std::move(message));
+  }
+  withdraw_trust_if_truncated(truncation_count);
   finish_recovery_if_complete();
 }
 
@@ -316,6 +341,7 @@ void Replica::adopt_recovered_term(std::optional<Term> term) {
 void Replica::finish_recovery_if_complete() {
   if (!is_recovering() || !recovery_->is_complete()) return;
   recovery_.reset();
+  trusted_generations_.insert(get_generation_number(get_term()));
   if (has_live_leader()) return;
   leader_loss_time_ = environment_.now;
   // The preferred leader campaigns first when all replicas start together.

@@ -6,6 +6,7 @@
 #include "channel/replication/following.h"
 #include "channel/replication/leadership.h"
 #include "channel/replication/recovery.h"
+#include "channel/replication/takeover.h"
 
 namespace tracksplit {
 
@@ -18,6 +19,8 @@ enum class ReplicaRole : uint8_t { follower, pre_candidate, candidate, leader };
 ///   any state  -> Following    on an append of the current or a later term
 ///   Following  -> Campaign     when the leader is suspected, fails or hands over
 ///   any state  -> Leaderless   on a later term, a granted vote or the end of a leadership
+///   any state  -> Takeover     when the directory makes this process a recovery leader
+///   Takeover   -> Leadership   with the record of its generation
 ///
 /// Recovery runs beside Leaderless and Following, and Backfill and DamageRepair beside any state.
 class Replica {
@@ -31,8 +34,9 @@ class Replica {
   bool is_leader() const { return std::holds_alternative<Leadership>(state_); }
   bool has_live_leader() const { return is_leader() || std::holds_alternative<Following>(state_); }
   bool is_recovering() const { return recovery_ != nullptr; }
-  bool may_recover_entries() const { return is_recovering() && recovery_->may_receive_entries(); }
-  bool is_unverifiable() const { return is_recovering() && recovery_->is_unverifiable(); }
+  bool is_taking_over() const { return std::holds_alternative<Takeover>(state_); }
+  /// A takeover has left this replica out. It only answers requests, so it keeps the entries beyond the cut.
+  bool is_detached() const;
   /// This replica may vote, and has synced all retained history that still exists.
   bool is_complete() const { return !is_recovering() && !log_.is_history_pending(); }
   /// The entry at `index` is damaged, and a peer may still supply it.
@@ -55,7 +59,13 @@ class Replica {
   /// Gives up the leadership and lets the other replicas campaign first.
   void resign_leadership() { become_leaderless(3 * environment_.timing.get_stall_timeout()); }
 
-  void set_placement(Placement placement) { placement_ = std::move(placement); }
+  /// Null unless this recovery leader waits for start_generation.
+  const Takeover::Adoption* find_adoption() const;
+  /// See OutputCut::shared_bundle_ends.
+  void start_generation(std::vector<BundleIndex> shared_bundle_ends);
+  void handle_ingest_seal(NodeId ingest, Term term, std::optional<SourceTime> released_bound);
+
+  void set_placement(Placement placement);
   void handle_message(NodeId peer, Append message);
   void handle_message(NodeId peer, const AppendReply& message);
   void handle_message(NodeId peer, const VoteRequest& message);
@@ -66,6 +76,8 @@ class Replica {
   void handle_message(NodeId peer, const RecoveryFetch& message);
   void handle_message(NodeId peer, RecoveryEntries message);
   void handle_message(NodeId peer, const HistoryReply& message);
+  void handle_message(NodeId peer, const Seal& message);
+  void handle_message(NodeId peer, const SealAnswer& message);
   /// `suffix` has no entry if the read failed.
   void handle_read(const LogRead& read, LogSuffix suffix);
   void handle_link_up(NodeId peer);
@@ -104,10 +116,19 @@ class Replica {
   void adopt_recovered_term(std::optional<Term> term);
   void finish_recovery_if_complete();
 
+  // replica_takeover.cpp
+  void follow_generations();
+  /// Starts the restart rule for `generation`, or ends it if this replica is trusted there.
+  void restart_recovery(uint32_t generation);
+  /// Call it with the log's truncation count from before a peer's entries were merged.
+  void withdraw_trust_if_truncated(uint64_t truncation_count);
+  SealAnswer make_seal_answer(uint32_t round) const;
+  void send_seal_answers();
+
   ReplicaEnvironment& environment_;
   ReplicaLog& log_;
   Placement placement_;
-  std::variant<Leaderless, Following, Campaign, Leadership> state_;
+  std::variant<Leaderless, Following, Campaign, Leadership, Takeover> state_;
   /// An election that has timed out. It can still be won until the term changes, so a voter with a slow disk
   /// need not sync a second vote.
   std::optional<Campaign> overdue_election_;
@@ -118,6 +139,12 @@ class Replica {
   NodeId unsent_vote_ = NodeId::none;
   /// The queries that arrived before the link back to their sender was up.
   std::map<NodeId, RecoveryQuery> unanswered_queries_;
+  /// The numbers of the generations of which this process has forgotten nothing.
+  std::set<uint32_t> trusted_generations_;
+  /// Of the last generation that follow_generations has seen.
+  Term followed_generation_term_{};
+  /// The recovery leader and the round of a SealAnswer that waits for its link or for a sync.
+  std::optional<std::pair<NodeId, uint32_t>> unanswered_seal_;
   Instant campaign_time_;
   Instant leader_loss_time_;
 };

@@ -25,7 +25,7 @@ struct PeerState {
 
 using ReplicaMessage =
     std::variant<Append, AppendReply, VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer,
-                 RecoveryFetch, RecoveryEntries, HistoryRequest>;
+                 RecoveryFetch, RecoveryEntries, HistoryRequest, Seal, SealAnswer>;
 
 /// Bytes of entries per message.
 inline constexpr size_t replication_chunk_size = 512 * 1024;
@@ -55,6 +55,8 @@ struct ReplicaEffects {
 /// updates the inputs before each call, and takes the effects after it.
 struct ReplicaEnvironment {
   NodeId self = NodeId::none;
+  /// See NodeEntry::boot_id.
+  uint64_t boot_id = 0;
   ReplicationTiming timing;
   std::function<PeerState(NodeId)> get_peer_state;
   /// See NodeEntry::is_avoided. Such a node yields to another candidate.

@@ -69,9 +69,7 @@ LogIndex ReplicaLog::find_replay_base(LogIndex max_index, size_t checkpoint_coun
 
 void ReplicaLog::allow_skip(LogSuffix& suffix) const {
   const auto [term, index] = suffix.previous;
-  // A replica that has fetched its log without a leader knows only the commit index of its checkpoints.
-  const LogIndex max_index = std::max(find_head_base(), find_salvage_base());
-  if (index >= get_base_index() && index <= max_index && get_entry_term(index) == term)
+  if (index >= get_base_index() && index <= find_head_base() && get_entry_term(index) == term)
     suffix.base_membership = outline_.get_membership_at(index);
 }
 
@@ -129,8 +127,13 @@ void ReplicaLog::append(const LogEntry& entry) {
   cache_.append(entry);
 }
 
-bool ReplicaLog::merge_suffix(LogSuffix suffix) {
+bool ReplicaLog::merge_suffix(LogSuffix suffix, uint32_t generation) {
   const auto [previous_term, previous_index] = suffix.previous;
+  // A takeover may have cut the log before this base, which no entry of the sender could then confirm.
+  if (previous_index < get_base_index() && generation > get_generation()) {
+    if (!suffix.base_membership) return false;
+    discard_entries();
+  }
   // Entries up to the base are committed, so they match those of any sender that is at least as current.
   const bool has_previous =
       previous_index < get_base_index() ||
@@ -167,7 +170,7 @@ bool ReplicaLog::merge_suffix(LogSuffix suffix) {
 void ReplicaLog::truncate_from(LogIndex index) {
   outline_.truncate_from(index);
   cache_.truncate(index);
-  // A leader overwrites a committed entry only if the two disks that held it were lost or rolled back.
+  // A leader overwrites a committed entry only after a lossy takeover, or if both its disks were rolled back.
   commit_index_ = std::min(commit_index_, index - 1);
   if (trimmed_checkpoint_index_ >= index) trimmed_checkpoint_index_ = LogIndex{};
   written_index_ = std::min(written_index_, index - 1);
@@ -176,6 +179,19 @@ void ReplicaLog::truncate_from(LogIndex index) {
     pending_writes_[ordinal].index = std::min(pending_writes_[ordinal].index, index - 1);
   }
   ++truncation_count_;
+}
+
+void ReplicaLog::discard_entries() {
+  truncate_from(LogIndex{1});
+  outline_ = LogOutline({});
+  fragments_.clear();
+  damage_.clear();
+  commit_times_.clear();
+  expired_checkpoint_index_ = unsynced_history_index_ = LogIndex{};
+  state_ = {.term = state_.term,
+            .voted_for = state_.voted_for,
+            .created_placement_version = state_.created_placement_version};
+  state_write_count_ = queue_write({.state = std::make_unique<ReplicaState>(state_), .is_reset = true});
 }
 
 LogIndex ReplicaLog::find_resume_base(Duration delay) const {

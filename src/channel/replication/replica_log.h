@@ -20,6 +20,8 @@ struct LogWrite {
   std::unique_ptr<ReplicaState> state;
   /// The entries only take the place of their own unreadable copies.
   bool is_rewrite = false;
+  /// `state` replaces the whole replica.
+  bool is_reset = false;
 };
 
 /// One replica's entries, term and vote, without I/O: it keeps recent entries in memory and queues its
@@ -50,17 +52,19 @@ class ReplicaLog {
 
   const LogOutline& get_outline() const { return outline_; }
   const Membership& get_membership() const { return outline_.get_membership_at(get_last_index()); }
-  /// Returns the start of the head: the index after which a replica needs every entry in order to lead, or to
-  /// serve the same salvage as the others.
-  LogIndex find_head_base() const {
-    return std::min(find_replay_base(commit_index_, 1), find_salvage_base());
+  /// Returns the start of the head: the index after which a replica needs every entry in order to lead.
+  LogIndex find_head_base() const { return find_replay_base(commit_index_, 1); }
+  /// False while the replica receives the entries before its first checkpoint.
+  bool has_head() const {
+    return find_checkpoint(std::numeric_limits<BundleIndex>::max(), get_last_index()).has_value();
   }
-  /// A further checkpoint would record a commit index that moves the start of the head forward.
-  bool can_shorten_head() const { return find_salvage_base() < find_replay_base(commit_index_, 1); }
+  bool has_stream_end() const {
+    return !outline_.get_checkpoints().empty() && outline_.get_checkpoints().back().value.has_stream_end;
+  }
   /// The highest index that the checkpoints prove committed.
   LogIndex get_recorded_commit_index() const;
-  /// A function of the entries alone, so a restart does not change it.
-  LogIndex find_salvage_base() const { return find_replay_base(get_recorded_commit_index(), 1); }
+  /// The number of the generation of the last entry.
+  uint32_t get_generation() const { return get_generation_number(get_last_entry().term); }
   /// Lets the receiver start its log with `suffix`, unless that omits part of the head.
   void allow_skip(LogSuffix& suffix) const;
   /// Returns the latest checkpoint up to `max_index` from which a replay releases `bundle`, zero for the
@@ -108,8 +112,11 @@ class ReplicaLog {
 
   void set_term(Term term, NodeId voted_for);
   void append(const LogEntry& entry);
-  /// Makes the log agree with `suffix`. Returns false, with no change, if it lacks the preceding entry.
-  bool merge_suffix(LogSuffix suffix);
+  /// Makes the log agree with `suffix`, which is from a log of `generation`. Returns false, with no change,
+  /// if it lacks the preceding entry.
+  bool merge_suffix(LogSuffix suffix, uint32_t generation = 0);
+  /// Empties the log, and keeps the term and the vote.
+  void discard_entries();
   void advance_commit_index(LogIndex index) { commit_index_ = std::max(commit_index_, index); }
   /// Drops entries from memory, and those older than the retention time from the log.
   void trim_entries(Instant now);

@@ -12,6 +12,8 @@ void StoredLog::submit_writes() {
   take_writes([this](const LogWrite& write) {
     if (write.is_rewrite) {
       tickets_.push_back(store_.rewrite_entries(get_channel(), write.first_index, write.entries));
+    } else if (write.is_reset) {
+      tickets_.push_back(store_.reset_replica(get_channel(), get_config(), *write.state));
     } else if (write.state == nullptr) {
       tickets_.push_back(store_.append(get_channel(), write.first_index, write.entries));
     } else if (write.entries.count == 0) {

@@ -118,6 +118,34 @@ struct RecoveryEntries {
   LogSuffix suffix;
 };
 
+/// From a recovery leader to every holder of the log, which adopts `term`, the first of the new generation.
+struct Seal {
+  static constexpr MessageType type = 511;
+  ChannelId channel = ChannelId::none;
+  Term term{};
+  /// Above zero, it asks for a confirmation, which waits until the term is synced.
+  uint32_t round = 0;
+};
+
+/// A voter of the new generation also sends it unasked, once it can follow the recovery leader.
+struct SealAnswer {
+  static constexpr MessageType type = 512;
+  ChannelId channel = ChannelId::none;
+  Term term{};
+  uint32_t round = 0;
+  /// See NodeEntry::boot_id.
+  uint64_t boot_id = 0;
+  bool has_replica = false;
+  /// The numbers of the generations of which the sender has forgotten nothing.
+  std::vector<uint32_t> trusted_generations;
+  EntryId last_entry;
+  EntryId committed_entry;
+  Membership membership;
+  /// The channel's state can be rebuilt from this log.
+  bool has_head = false;
+  bool has_stream_end = false;
+};
+
 /// Asks any replica for the entries that end with `last_entry`, which is committed.
 struct HistoryRequest {
   static constexpr MessageType type = 509;

@@ -43,6 +43,8 @@ struct CheckpointRecord {
   Bytes snapshot;
   /// Of the leader that appended this record, so that a replica knows it after a restart.
   LogIndex commit_index{};
+  /// It follows the EndRecord. A leader appends such a checkpoint together with that record.
+  bool has_stream_end = false;
 };
 
 struct SessionRecord {

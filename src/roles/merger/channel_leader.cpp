@@ -1,6 +1,5 @@
 #include "roles/merger/channel_leader.h"
 
-#include "adapters/directory/orphans.h"
 #include "base/core/frame_samples.h"
 #include "base/core/output_delay.h"
 
@@ -28,8 +27,10 @@ ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, NodeC
       delayed_output_count_(count_delayed_outputs(state_.get_config())),
       output_meter_(state_.get_config().request, context.histograms),
       attribution_(state_, context.late_frames),
-      outputs_(runtime_, driver.get_log(), driver.get_work_budget(), clocks,
-               {.input = state_.get_input(), .outputs = state_.get_outputs()}, std::move(request_flush)),
+      outputs_(
+          runtime_, driver.get_log(), driver.get_work_budget(), clocks,
+          {.input = state_.get_input(), .outputs = state_.get_outputs(), .takeovers = state_.get_takeovers()},
+          std::move(request_flush)),
       leases_(context, driver.get_work_budget(), driver.get_log().get_channel(), replica_.get_term(), state_,
               [this](Record record) { append(std::move(record)); }),
       input_(
@@ -40,35 +41,8 @@ ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, NodeC
 }
 
 void ChannelLeader::follow_entry(const ChannelEntry& entry) {
-  is_interrupted_ = entry.is_interrupted;
-  outputs_.set_end_expected(is_interrupted_);
   input_.follow_entry(entry);
   leases_.follow_entry(entry);
-  if (entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id)
-    leases_.mark_continuation();
-  // A quorum lacks acknowledged units if both of their disks were rolled back.
-  const auto& [video, audio] = state_.get_input().sources;
-  outputs_.set_truncated(lacks_acknowledged_units(entry, {video.last_timestamp, audio.last_timestamp}));
-}
-
-bool ChannelLeader::needs_carried_units(const ChannelEntry& entry) const {
-  const auto& [video, audio] = state_.get_input().sources;
-  return entry.is_interrupted && !state_.get_input().is_ended &&
-         lacks_acknowledged_units(entry, {video.last_timestamp, audio.last_timestamp});
-}
-
-void ChannelLeader::log_carried_units(const CarriedUnitList& carried, const ChannelEntry& entry,
-                                      bool accepts_part) {
-  apply_replica_entries();
-  std::vector<UnitRecord> records =
-      list_carried_records(carried, state_, entry.acknowledged_end.last_timestamps);
-  const auto& [video, audio] = state_.get_input().sources;
-  PerSource<std::optional<SourceTime>> last_timestamps{video.last_timestamp, audio.last_timestamp};
-  for (const UnitRecord& record : records) last_timestamps[record.unit.source] = record.unit.timestamp;
-  const bool is_truncated = lacks_acknowledged_units(entry, last_timestamps);
-  if (is_truncated && !accepts_part) return;
-  for (UnitRecord& record : records) append(std::move(record));
-  outputs_.set_truncated(is_truncated);
 }
 
 void ChannelLeader::prefetch(const ChannelAccess& access, size_t depth) const {
@@ -140,32 +114,19 @@ bool ChannelLeader::process_input(bool can_admit) {
   apply_replica_entries();
   if (can_admit) input_.admit_units();
   const bool is_complete = leases_.scatter_units();
-  const ReplicaLog& log = replica_.get_log();
-  const bool is_due = state_.is_checkpoint_due();
-  if (is_due ||
-      (!has_extra_checkpoint_ && !log.get_membership().learners.empty() && log.can_shorten_head())) {
-    has_extra_checkpoint_ = !is_due;
+  if (state_.is_checkpoint_due() || (state_.get_input().is_ended && !replica_.get_log().has_stream_end()))
     append(state_.create_checkpoint(replica_.get_commit_index()));
-  }
   return is_complete;
 }
 
 void ChannelLeader::publish_committed() {
   const LogIndex commit_index = replica_.get_commit_index();
-  if (commit_index < inherited_index_) {
-    // Viewers wait for the committed bundles before they move on, and this leader may never commit.
-    if (is_interrupted_ &&
-        replica_.get_log().find_checkpoint(std::numeric_limits<BundleIndex>::max(), commit_index))
-      outputs_.publish_read_only(nullptr, std::nullopt, EndRelease{.is_interrupted = true});
-    return;
-  }
+  if (commit_index < inherited_index_) return;
   output_meter_.observe_commit(commit_index, runtime_.now());
   attribution_.observe_pauses(runtime_.get_paused_time(), runtime_.now());
   attribution_.observe_commit(commit_index, runtime_.now());
   input_.acknowledge_units(commit_index,
                            replica_.get_leadership().get_replicator().compute_replicated_index());
-  // A viewer may resume in the salvage that it got while an ended log had no quorum.
-  if (is_interrupted_ || state_.get_input().is_ended) outputs_.allow_live_salvage({is_interrupted_});
   outputs_.publish(commit_index);
   outputs_.announce_suspension(state_.get_input().suspension_reason);
 }

@@ -41,10 +41,6 @@ class ChannelLeader {
   void prefetch(const ChannelAccess& access, size_t depth) const;
 
   void follow_entry(const ChannelEntry& entry);
-  /// For an interrupted log that has not ended. Both disks of those units were rolled back.
-  bool needs_carried_units(const ChannelEntry& entry) const;
-  /// Logs the acknowledged units of `carried` that the log lacks, if they are complete or `accepts_part`.
-  void log_carried_units(const CarriedUnitList& carried, const ChannelEntry& entry, bool accepts_part);
   /// Logs and scatters what has arrived. Returns false if a replay is waiting for its link.
   bool process_input(bool can_admit);
   /// Call it periodically.
@@ -69,9 +65,6 @@ class ChannelLeader {
   /// The last entry that was applied before this object existed.
   LogIndex inherited_index_;
   std::optional<LogIndex> finish_index_;
-  bool is_interrupted_ = false;
-  /// The latest checkpoint only shortens the head that a learner copies. No second one of that kind follows.
-  bool has_extra_checkpoint_ = false;
   std::vector<Release> releases_;
   const size_t delayed_output_count_;
   OutputMeter output_meter_;

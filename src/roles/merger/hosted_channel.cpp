@@ -43,12 +43,14 @@ bool HostedChannel::needs_repair() const {
 }
 
 void HostedChannel::update_entry(const ChannelEntry& entry) {
-  replica_.set_placement({entry.placement_version, entry.replicas, entry.retiring, entry.last_copy});
+  driver_.run_step([&] {
+    replica_.set_placement({entry.placement_version, entry.replicas, entry.retiring, entry.generations});
+  });
+  follow_role();
   if (entry.config) driver_.update_config(*entry.config);
   if (!entry.shed_reason.empty()) driver_.allow_store_reserve();
   // After a rollback, the log of an ended channel may lack its EndRecord.
   is_stopping_ = entry.state >= ChannelState::stopping;
-  is_last_copy_ = entry.last_copy == directory_.get_self_id();
   if (leader_ != nullptr) leader_->follow_entry(entry);
 }
 
@@ -60,52 +62,43 @@ void HostedChannel::relay_clocks(NodeId peer) {
     link->send(RelayedClocks{replica_context_.clocks.list_readings(config.retention + delay)});
 }
 
-void HostedChannel::handle_carried_units(CarriedUnits message) {
-  carried_units_deadline_ = replica_context_.runtime.get_observed_time() + default_timing.close_timeout;
-  CarriedUnitList carried = carried_units_ != nullptr ? *carried_units_ : CarriedUnitList{};
-  if (!add_carried_units(carried, std::move(message))) return;
-  set_carried_units(std::make_shared<CarriedUnitList>(std::move(carried)));
-}
-
-void HostedChannel::send_carried_units(Link& link) const {
-  if (carried_units_ == nullptr) return;
-  for (const CarriedUnits& message : *carried_units_) link.send(message);
-}
-
-bool HostedChannel::restore_acknowledged_units() {
-  const ChannelEntry* entry = directory_.find_channel(get_id());
-  if (entry == nullptr || !leader_->needs_carried_units(*entry)) return true;
-  const Instant now = replica_context_.runtime.get_observed_time();
-  if (!fetch_deadline_) {
-    fetch_deadline_ = now + default_timing.get_reply_timeout();
-    for (const NodeId peer : list_members(replica_.get_log().get_membership())) {
-      Link* link = peer != directory_.get_self_id() ? replica_context_.peers.get_link(peer) : nullptr;
-      if (link != nullptr && link->is_up()) link->send(FetchCarriedUnits{get_id()});
-    }
-  }
-  const bool is_overdue = now >= *fetch_deadline_;
-  if (carried_units_ != nullptr) leader_->log_carried_units(*carried_units_, *entry, is_overdue);
-  return is_overdue || !leader_->needs_carried_units(*entry);
-}
-
-void HostedChannel::set_carried_units(std::shared_ptr<const CarriedUnitList> units) {
-  carried_units_ = std::move(units);
-  if (OutputStreams* outputs = get_outputs()) outputs->set_carried_units(carried_units_);
-}
-
 void HostedChannel::handle_peer_down(NodeId peer) {
   driver_.run_step([&] { replica_.handle_link_down(peer); });
 }
 
 void HostedChannel::follow_role() {
-  if (led_term_ == Term{} || (replica_.is_leader() && replica_.get_term() == led_term_)) return;
+  if (led_term_ == Term{} ||
+      ((replica_.is_leader() || replica_.is_taking_over()) && replica_.get_term() == led_term_))
+    return;
   spdlog::info("stopped leading: channel={:?} incarnation={} term={}", get_name(), to_integer(get_id()),
-               led_term_);
-  previous_led_term_ = std::exchange(led_term_, Term{});
+               std::exchange(led_term_, Term{}));
   rebuild_ = nullptr;
   leader_ = nullptr;
-  fetch_deadline_.reset();
   if (std::exchange(report_, std::nullopt)) directory_.withdraw_report(get_id());
+}
+
+void HostedChannel::continue_adoption(const Takeover::Adoption& adoption) {
+  std::vector<BundleIndex> shared_bundle_ends;
+  led_term_ = replica_.get_term();
+  if (rebuild_ == nullptr && !adoption.is_lossless && adoption.shared_index != LogIndex{}) {
+    rebuild_ = LogReplay::create(driver_.get_log(), std::array{std::numeric_limits<BundleIndex>::max()},
+                                 adoption.shared_index, handlers_.request_flush);
+  }
+  if (rebuild_ != nullptr) {
+    const LogReplay::Status status = rebuild_->replay_available(adoption.shared_index);
+    if (status == LogReplay::Status::in_progress) return;
+    if (status == LogReplay::Status::complete) {
+      for (const OutputCursor& output : rebuild_->get_state().get_outputs().outputs)
+        shared_bundle_ends.push_back(output.next_bundle);
+    }
+    rebuild_ = nullptr;
+  }
+  spdlog::info(
+      "took over the log: channel={:?} incarnation={} generation={} is_lossless={} last_index={} "
+      "shared_index={}",
+      get_name(), to_integer(get_id()), get_generation_number(led_term_), adoption.is_lossless,
+      driver_.get_log().get_last_index(), adoption.shared_index);
+  driver_.run_step([&] { replica_.start_generation(std::move(shared_bundle_ends)); });
 }
 
 void HostedChannel::continue_rebuild() {
@@ -131,7 +124,6 @@ void HostedChannel::continue_rebuild() {
     leader_ = std::make_unique<ChannelLeader>(lease_context_, driver_, replica_context_.clocks,
                                               std::move(rebuild_->get_state()), handlers_.request_flush);
     rebuild_ = nullptr;
-    leader_->get_outputs().set_carried_units(carried_units_);
     if (const ChannelEntry* entry = directory_.find_channel(get_id())) leader_->follow_entry(*entry);
     handlers_.on_leadership();
   }
@@ -140,25 +132,22 @@ void HostedChannel::continue_rebuild() {
 void HostedChannel::handle_tick() {
   driver_.handle_tick();
   follow_role();
-  orphan_reporter_.handle_tick(replica_, directory_, replica_context_.runtime.get_observed_time());
-  if (carried_units_ != nullptr) {
-    const Instant now = replica_context_.runtime.get_observed_time();
-    // The next leader may fetch them.
-    if (!replica_.has_live_leader()) carried_units_deadline_ = now + default_timing.close_timeout;
-    if (now >= carried_units_deadline_) set_carried_units(nullptr);
-  }
+  replica_reporter_.handle_tick(replica_, directory_, replica_context_.runtime.get_observed_time());
   if (leader_ == nullptr) return;
   log_membership_change();
   leader_->get_leases().handle_tick(replica_.get_commit_index());
   leader_->get_input().handle_tick();
   leader_->retain_frames();
-  if (is_stopping_ && restore_acknowledged_units()) leader_->get_input().end_stream();
+  if (is_stopping_) leader_->get_input().end_stream();
   report_to_coordinator();
 }
 
 HostedChannel::FlushResult HostedChannel::flush() {
   FlushResult result;
   if (!replica_.has_live_leader()) driver_.run_step([this] { replica_.count_votes(); });
+  // The recovery leader's own answer can complete the adoption.
+  if (replica_.is_taking_over()) driver_.flush();
+  if (const Takeover::Adoption* adoption = replica_.find_adoption()) continue_adoption(*adoption);
   if (leader_ == nullptr && replica_.is_leader()) continue_rebuild();
   if (leader_ != nullptr)
     result.is_throttled = !leader_->process_input(!replica_context_.store.is_congested());
@@ -169,13 +158,6 @@ HostedChannel::FlushResult HostedChannel::flush() {
     leader_->publish_committed();
     if (!report_ || !report_->is_started) report_to_coordinator();
   }
-  if (is_last_copy_ && leader_ == nullptr) {
-    publish_last_copy();
-  } else {
-    last_copy_.reset();
-  }
-  timeline_reporter_.update_report(driver_.get_log(), directory_,
-                                   replica_context_.runtime.get_observed_time(), handlers_.request_flush);
   if (replica_.has_live_leader() && !replica_.is_recovering()) {
     // An overloaded merger cannot afford to tick its suspended and ended channels as often.
     const bool is_idle = leader_ != nullptr && (leader_->is_finished() ||
@@ -199,40 +181,6 @@ void HostedChannel::log_membership_change() {
                membership.outgoing_voters | get_names, membership.learners | get_names);
 }
 
-OutputStreams* HostedChannel::get_outputs() {
-  if (leader_ != nullptr) return &leader_->get_outputs();
-  return last_copy_ != nullptr ? &last_copy_->get_outputs() : nullptr;
-}
-
-void HostedChannel::publish_last_copy() {
-  const ChannelEntry* entry = directory_.find_channel(get_id());
-  if (entry == nullptr) return;
-  // The disk may have been rolled back since the coordinator chose this copy. Ending the output now would
-  // lose the units that the recovery is about to fetch.
-  if (entry->has_lost_majority && replica_.may_recover_entries()) return last_copy_.reset();
-  if (last_copy_ != nullptr &&
-      (last_copy_->is_repaired() || (entry->has_lost_majority && last_copy_->is_outdated())))
-    last_copy_.reset();
-  // A recovery fetches entries without a commit index.
-  driver_.get_log().advance_commit_index(driver_.get_log().get_recorded_commit_index());
-  if (last_copy_ == nullptr) {
-    last_copy_ = std::make_unique<LastCopyReader>(replica_context_.runtime, driver_.get_log(),
-                                                  driver_.get_work_budget(), replica_context_.clocks,
-                                                  handlers_.request_flush);
-    last_copy_->get_outputs().set_carried_units(carried_units_);
-  }
-  if (!last_copy_->publish(*entry)) return;
-  if (entry->state == ChannelState::live && last_copy_->has_replicated_stream_end(previous_led_term_)) {
-    // No publisher is left to report the outage. This is repeated until the entry changes.
-    directory_.report_channel({.channel = get_id(), .is_ended = true});
-    directory_.withdraw_report(get_id());
-  }
-  if (!entry->has_lost_majority) return;
-  send_report({.channel = get_id(),
-               .is_ended = true,
-               .is_interrupted = entry->is_interrupted && !last_copy_->has_stream_end()});
-}
-
 void HostedChannel::report_to_coordinator() {
   // A leader that has committed nothing may already be deposed.
   if (replica_.get_log().get_entry_term(replica_.get_commit_index()) != led_term_) return;
@@ -246,12 +194,10 @@ void HostedChannel::report_to_coordinator() {
       .complete_voter_count = static_cast<uint8_t>(replica_.get_leadership().count_complete_voters()),
       .lagging_voter = replica_.get_leadership().find_lagging_voter(),
       .backfilling_voters = replica_.get_leadership().list_backfilling_voters(),
-      .parameter_result = leader_->get_lease_table().find_parameter_result()};
+      .parameter_result = leader_->get_lease_table().find_parameter_result(),
+      .is_takeover_lossless = leader_->get_state().get_takeovers().is_last_lossless,
+      .losses = leader_->get_state().get_takeovers().losses};
   leader_->get_input().describe_timeline(report);
-  send_report(report);
-}
-
-void HostedChannel::send_report(const ChannelReport& report) {
   if (report == report_) return;
   report_ = report;
   directory_.report_channel(report);

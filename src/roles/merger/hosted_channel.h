@@ -1,10 +1,8 @@
 #pragma once
 
 #include "roles/merger/channel_leader.h"
-#include "roles/merger/last_copy_reader.h"
-#include "roles/merger/orphan_reporter.h"
 #include "roles/merger/replica_driver.h"
-#include "roles/merger/timeline_reporter.h"
+#include "roles/merger/replica_reporter.h"
 
 namespace tracksplit {
 
@@ -28,17 +26,14 @@ class HostedChannel {
   /// Null unless this node serves the channel.
   ChannelLeader* get_leader() { return leader_.get(); }
   const ChannelLeader* get_leader() const { return leader_.get(); }
-  /// Null unless this node is the leader or the last copy.
-  OutputStreams* get_outputs();
 
   /// As far as this merger knows, the channel might not survive the loss of a merger with all its history.
   bool needs_repair() const;
 
   void update_entry(const ChannelEntry& entry);
-  /// A later incarnation continues this one's timeline.
-  void handle_successor() { timeline_reporter_.start_reporting(); }
-  void handle_carried_units(CarriedUnits message);
-  void send_carried_units(Link& link) const;
+  void handle_ingest_seal(NodeId ingest, const IngestSealed& message) {
+    driver_.run_step([&] { replica_.handle_ingest_seal(ingest, message.term, message.released_bound); });
+  }
   /// `entry` does not list this node. Returns false if it may predate the placement that did.
   bool is_removed_by(const ChannelEntry& entry) const {
     return entry.placement_version > replica_.get_log().get_state().created_placement_version &&
@@ -46,7 +41,8 @@ class HostedChannel {
   }
   template <class Message>
   void handle_replication(NodeId peer, Message&& message) {
-    if constexpr (std::is_same_v<Message, RecoveryQuery> || std::is_same_v<Message, VoteRequest>)
+    if constexpr (std::is_same_v<Message, RecoveryQuery> || std::is_same_v<Message, VoteRequest> ||
+                  std::is_same_v<Message, Seal>)
       relay_clocks(peer);
     if constexpr (std::is_same_v<Message, HistoryRequest>) {
       driver_.serve_history(peer, message);
@@ -86,12 +82,9 @@ class HostedChannel {
   /// Stops the leader's work as soon as the replica no longer leads its term, before it can append again.
   void follow_role();
   void continue_rebuild();
-  void publish_last_copy();
-  /// Returns false while the leader waits for the acknowledged units that its log lacks.
-  bool restore_acknowledged_units();
-  void set_carried_units(std::shared_ptr<const CarriedUnitList> units);
+  /// Finds the bundles that the adopted log shares with its earlier generation, and then starts the new one.
+  void continue_adoption(const Takeover::Adoption& adoption);
   void report_to_coordinator();
-  void send_report(const ChannelReport& report);
 
   ReplicaContext& replica_context_;
   LeaseContext& lease_context_;
@@ -100,20 +93,12 @@ class HostedChannel {
   ReplicaDriver driver_;
   Replica& replica_ = driver_.get_replica();
   bool is_stopping_ = false;
-  bool is_last_copy_ = false;
-  OrphanReporter orphan_reporter_;
-  TimelineReporter timeline_reporter_;
-  std::shared_ptr<const CarriedUnitList> carried_units_;
-  /// In observed time. From then on, a leader makes `carried_units_` unnecessary.
-  Instant carried_units_deadline_;
-  /// In observed time. Set once the leader of this term has sent FetchCarriedUnits.
-  std::optional<Instant> fetch_deadline_;
+  ReplicaReporter replica_reporter_;
 
+  /// The term of `rebuild_` and `leader_`.
   Term led_term_{};
-  Term previous_led_term_{};
   std::unique_ptr<LogReplay> rebuild_;
   std::unique_ptr<ChannelLeader> leader_;
-  std::unique_ptr<LastCopyReader> last_copy_;
   std::optional<ChannelReport> report_;
   Membership logged_membership_;
 };

@@ -45,7 +45,6 @@ class LeaseDriver {
   void handle_disconnect(NodeId processor);
   bool scatter_units();
   void follow_entry(const ChannelEntry& entry) { table_.follow_entry(entry); }
-  void mark_continuation() { table_.mark_continuation(); }
   void set_viewer_count(uint32_t viewer_count) { table_.set_viewer_count(viewer_count); }
   void handle_tick(LogIndex commit_index);
 

@@ -41,14 +41,16 @@ class Merger::Impl {
         peers_(runtime, links_, directory),
         video_pool_(runtime, links_, directory, Role::video_processor),
         audio_pool_(runtime, links_, directory, Role::audio_processor),
+        boot_id_(runtime.generate_random()),
         replica_context_{runtime,
                          store,
                          peers_,
                          {.self = directory.get_self_id(),
+                          .boot_id = boot_id_,
                           .timing = {options.links},
                           .get_peer_state = [this](NodeId node) { return peers_.get_state(node); },
                           .is_avoided = [&directory](NodeId node) { return directory.is_node_avoided(node); },
-                          .generate_random = std::mt19937_64(runtime.generate_random())}},
+                          .generate_random = std::mt19937_64(boot_id_)}},
         lease_context_{runtime, {&video_pool_, &audio_pool_}, {options.links}, options.duplicates},
         channels_(replica_context_, lease_context_, directory,
                   {.before_flush = [this] { batch_.handle_messages(); },
@@ -64,7 +66,8 @@ class Merger::Impl {
                      .max_item_count = options.max_replica_count,
                      .max_kbps = options.max_kbps,
                      .max_disk_bytes = options.max_disk_bytes,
-                     .machine = options.machine},
+                     .machine = options.machine,
+                     .boot_id = boot_id_},
                     {.on_node_change = [this](NodeId node) { handle_node_change(node); },
                      .on_channel_change = [this](ChannelId channel) { follow_directory(channel); },
                      .get_load = [this] { return measure_load(); },
@@ -178,14 +181,13 @@ class Merger::Impl {
       if (channel != nullptr && directory_.is_channel_removed(id)) channels_.remove_channel(id);
       return;
     }
-    if (entry->state <= ChannelState::live) notify_predecessors(*entry);
     const bool is_listed = contains_node(entry->replicas, self) || contains_node(entry->retiring, self);
     if (channel == nullptr) {
       if (!is_listed || !entry->config) return;
       ReplicaState state{.created_placement_version = entry->placement_version};
       // A replica that joins later, or that a rolled-back disk has forgotten, learns the members from its
       // peers.
-      if (entry->state == ChannelState::starting) {
+      if (entry->state == ChannelState::starting && entry->generations.empty()) {
         state.base.membership = {.voters = entry->replicas, .placement_version = entry->placement_version};
       }
       channel = &channels_.add_channel(StoredLog::create(store_, id, *entry->config, state));
@@ -195,16 +197,6 @@ class Merger::Impl {
       channel->update_entry(*entry);
     } else if (channel->is_removed_by(*entry)) {
       channels_.remove_channel(id);
-    }
-  }
-
-  void notify_predecessors(const ChannelEntry& entry) {
-    auto& slots = channels_.get_slots();
-    for (auto item = slots.lower_bound(entry.timeline_start); item != slots.end() && item->first < entry.id;
-         ++item) {
-      if (item->second.channel.get_replica().get_log().get_config().request.name != entry.name) continue;
-      item->second.channel.handle_successor();
-      channels_.schedule_flush(item->second);
     }
   }
 
@@ -259,9 +251,9 @@ class Merger::Impl {
         slot.channel.handle_peer_down(link.get_peer());
       } else if (leader != nullptr && pool != nullptr) {
         if (loss == LinkLoss::closed) leader->get_leases().handle_disconnect(link.get_peer());
-      } else if (loss == LinkLoss::closed) {
-        if (leader != nullptr) leader->get_input().close_all(link);
-        if (OutputStreams* outputs = slot.channel.get_outputs()) outputs->close_all(link);
+      } else if (leader != nullptr && loss == LinkLoss::closed) {
+        leader->get_input().close_all(link);
+        leader->get_outputs().close_all(link);
       }
     }
   }
@@ -275,19 +267,18 @@ class Merger::Impl {
         dispatch_frame<ReportUnreachable>(frame, [&](const auto& report) { handle_report(link, report); });
     if (is_known) return;
     if (link.get_peer_role() == Role::merger) {
-      is_known = dispatch_frame<VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer,
-                                RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply>(
-                     frame, [&](auto message) { handle_replication(link.get_peer(), std::move(message)); }) ||
-                 dispatch_frame<RelayedClocks>(frame, [&](const auto& message) { handle_clocks(message); }) ||
-                 dispatch_frame<CarriedUnits, FetchCarriedUnits>(
-                     frame, [&](auto message) { handle_stream(link, std::move(message)); });
+      is_known =
+          dispatch_frame<VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer, RecoveryFetch,
+                         RecoveryEntries, HistoryRequest, HistoryReply, Seal, SealAnswer>(
+              frame, [&](auto message) { handle_replication(link.get_peer(), std::move(message)); }) ||
+          dispatch_frame<RelayedClocks>(frame, [&](const auto& message) { handle_clocks(message); });
     } else if (ProcessorPool* pool = find_pool(link)) {
       is_known =
           dispatch_frame<LeaseAccepted, LeaseRefused, LeaseWarm>(
               frame, [&](auto message) { handle_lease(link.get_peer(), std::move(message)); }) ||
           dispatch_frame<ProcessorLoad>(frame, [&](auto load) { pool->handle_load(link.get_peer(), load); });
     } else {
-      is_known = dispatch_frame<OpenInput, ReferenceFrame, InterruptedSession, CarriedUnits, SuspendInput,
+      is_known = dispatch_frame<OpenInput, ReferenceFrame, InterruptedSession, IngestSealed, SuspendInput,
                                 InputDeferred, IngestClock, MergerCutoff, EndInput, Subscribe, ReportAudience,
                                 CloseStream, WatchLeader, UnwatchLeader>(
           frame, [&](auto message) { handle_stream(link, std::move(message)); });
@@ -313,6 +304,8 @@ class Merger::Impl {
       channel->handle_replication(peer, std::move(message));
     } else if constexpr (std::is_same_v<Message, HistoryRequest>) {
       peers_.send(peer, HistoryReply{.channel = message.channel, .last_entry = message.last_entry});
+    } else if constexpr (std::is_same_v<Message, Seal>) {
+      peers_.send(peer, SealAnswer{.channel = message.channel, .term = message.term, .boot_id = boot_id_});
     }
   }
 
@@ -327,8 +320,8 @@ class Merger::Impl {
   }
 
   OutputStreams* find_outputs_for_update(ChannelId id) {
-    HostedChannel* channel = channels_.find_channel_for_update(id);
-    return channel == nullptr ? nullptr : channel->get_outputs();
+    ChannelLeader* leader = channels_.find_leader_for_update(id);
+    return leader == nullptr ? nullptr : &leader->get_outputs();
   }
 
   template <class InputMessage>
@@ -357,14 +350,9 @@ class Merger::Impl {
       outputs->close(link, message.stream);
   }
 
-  void handle_stream(Link& /*link*/, CarriedUnits message) {
+  void handle_stream(Link& link, const IngestSealed& message) {
     if (HostedChannel* channel = channels_.find_channel_for_update(message.channel))
-      channel->handle_carried_units(std::move(message));
-  }
-
-  void handle_stream(Link& link, const FetchCarriedUnits& message) {
-    if (const HostedChannel* channel = channels_.find_channel_for_update(message.channel))
-      channel->send_carried_units(link);
+      channel->handle_ingest_seal(link.get_peer(), message);
   }
 
   void handle_stream(Link& link, const IngestClock& message) {
@@ -442,6 +430,7 @@ class Merger::Impl {
   PeerTable peers_;
   ProcessorPool video_pool_;
   ProcessorPool audio_pool_;
+  const uint64_t boot_id_;
   ReplicaContext replica_context_;
   LeaseContext lease_context_;
 

@@ -6,7 +6,6 @@
 
 #include "base/core/frame_samples.h"
 #include "base/core/output_delay.h"
-#include "protocol/peer/live_salvage.h"
 
 namespace tracksplit {
 namespace {
@@ -15,9 +14,6 @@ constexpr size_t max_queued_size_for_replay = 1024 * 1024;
 /// A viewer that resumes after a failover is less far behind its delay. It must not wait.
 constexpr Duration max_live_lag = 5s;
 constexpr BundleIndex max_bundles_per_second = 120;
-/// The outputs of a channel, and its edges, can each have stopped at another bundle.
-constexpr size_t max_live_salvage_count = 2 * max_output_count;
-constexpr Duration interruption_timeout = default_timing.get_stall_timeout();
 constexpr size_t max_queued_size = 32 * 1024 * 1024;
 
 BundleIndex find_fastest_bundle(const OutputProgress& progress) {
@@ -29,14 +25,14 @@ BundleIndex find_fastest_bundle(const OutputProgress& progress) {
 
 OutputStreams::OutputStreams(Runtime& runtime, const StoredLog& log, WorkBudget& budget, NodeClocks& clocks,
                              const ChannelSnapshot& start, std::function<void()> request_flush)
-    : runtime_(runtime),
-      log_(log),
+    : log_(log),
       budget_(budget),
       arrivals_(runtime, clocks, start.input.last_arrivals, find_fastest_bundle(start.outputs)),
       last_join_bundle_(start.outputs.last_join_bundle),
       max_output_delay_(compute_max_output_delay(log.get_config())),
       max_viewer_delay_(compute_max_viewer_delay(log.get_config())),
-      request_flush_(std::move(request_flush)) {}
+      request_flush_(std::move(request_flush)),
+      cuts_(start.takeovers.cuts) {}
 
 OutputStreams::~OutputStreams() {
   for (const Subscription& subscription : subscriptions_) {
@@ -84,7 +80,6 @@ void OutputStreams::open(Link& link, const Subscribe& request) {
        .end_bundle = request.end_bundle.value_or(std::numeric_limits<BundleIndex>::max()),
        .next_video = first_bundle,
        .next_audio = std::vector(log_.get_config().outputs.size(), first_bundle),
-       .open_time = runtime_.now(),
        .is_start_optional = !request.first_bundle,
        .awaits_history = awaits_history});
   Subscription& subscription = subscriptions_.back();
@@ -133,7 +128,6 @@ void OutputStreams::publish(LogIndex commit_index) {
       continue;
     subscription.replay = nullptr;
     subscription.is_live = true;
-    announce_catch_up(subscription);
   }
   std::erase_if(subscriptions_, [](const Subscription& item) { return item.is_closed; });
 }
@@ -143,31 +137,6 @@ void OutputStreams::announce_suspension(const std::string& reason) {
     if (subscription.is_live && std::exchange(subscription.is_suspended, !reason.empty()) == reason.empty())
       subscription.link->send(OutputSuspension{subscription.stream, reason});
   }
-}
-
-void OutputStreams::publish_read_only(const Salvage* salvage, std::optional<EndRelease> end,
-                                      std::optional<EndRelease> live_salvage_end) {
-  for (Subscription& subscription : subscriptions_) {
-    if (subscription.next_video >= first_live_salvage_bundle) {
-      if (!live_salvage_end) continue;
-      send_live_salvage(subscription,
-                        {.is_interrupted = live_salvage_end->is_interrupted, .has_salvage = end.has_value()});
-    } else if (subscription.next_video >= first_salvage_bundle) {
-      if (salvage != nullptr) send_salvage(subscription, *salvage);
-    } else if (end && subscription.is_start_optional && !subscription.is_accepted &&
-               !log_.is_history_pending() &&
-               !log_.find_checkpoint(first_salvage_bundle, log_.get_commit_index())) {
-      // The other replicas were lost while this one received the head, so only the salvage remains.
-      subscription.next_video = first_salvage_bundle;
-      std::ranges::fill(subscription.next_audio, first_salvage_bundle);
-      accept(subscription);
-      send_end(subscription, {.is_interrupted = end->is_interrupted, .has_salvage = true});
-    } else if (catch_up(subscription, log_.get_commit_index()) && !subscription.is_closed) {
-      end ? send_end(subscription, {.is_interrupted = end->is_interrupted, .has_salvage = true})
-          : announce_catch_up(subscription);
-    }
-  }
-  std::erase_if(subscriptions_, [](const Subscription& item) { return item.is_closed; });
 }
 
 void OutputStreams::send(Subscription& subscription, const Release& release) {
@@ -190,98 +159,14 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
         subscription.stream, video->bundle, video->is_join_point, video->is_private, arrival, video->losses,
         video->held_picture.frames.empty() ? &video->video : &video->held_picture});
   } else {
-    send_end(subscription, {.is_interrupted = std::get<EndRelease>(release).is_interrupted});
+    send_end(subscription);
   }
 }
 
-void OutputStreams::announce_catch_up(Subscription& subscription) {
-  if (!subscription.is_closed && !std::exchange(subscription.has_caught_up, true))
-    subscription.link->send(OutputCaughtUp{subscription.stream});
-}
-
-void OutputStreams::send_salvage(Subscription& subscription, const Salvage& salvage) {
-  const BundleIndex bundle = subscription.next_video;
-  if (salvage.is_provisional && bundle == first_salvage_bundle) {
-    accept(subscription);
-    return send_end(subscription, {.live_salvage_start = salvage.provisional_start});
-  }
-  const bool is_provisional = salvage.is_provisional || bundle >= ProvisionalSalvageId::first_bundle;
-  if (is_provisional && (bundle < salvage.provisional_start ||
-                         bundle >= salvage.provisional_start + ProvisionalSalvageId::max_bundle_count))
-    return close_as_expired(subscription);
-  accept(subscription);
-  for (const Release& release : is_provisional ? salvage.provisional_releases : salvage.releases)
-    send(subscription, release);
-  send_end(subscription, {});
-}
-
-void OutputStreams::send_live_salvage(Subscription& subscription, OutputEnded end) {
-  const BundleIndex index = subscription.next_video;
-  const BundleIndex origin = LiveSalvageReader::resolve_origin(log_, index);
-  std::erase_if(live_salvages_, [](const auto& item) { return item.second.is_outdated(); });
-  if (live_salvages_.size() == max_live_salvage_count && !live_salvages_.contains(origin)) {
-    const auto finished =
-        std::ranges::find_if(live_salvages_, [](auto& item) { return item.second.read_units(); });
-    if (finished == live_salvages_.end()) return;
-    live_salvages_.erase(finished);
-  }
-  LiveSalvageReader& reader =
-      live_salvages_.try_emplace(origin, log_, origin, carried_units_, request_flush_).first->second;
-  if (!reader.read_units()) return;
-  accept(subscription);
-  const bool is_tail = index >= SalvageTailId::first_bundle;
-  const uint64_t unit_count =
-      is_tail ? SalvageTailId::decode_index(index).unit_count : LiveSalvageId::decode_index(index).unit_count;
-  if (unit_count == 0) {
-    end.live_salvage_start = reader.find_start();
-    return send_end(subscription, end);
-  }
-  const uint64_t max_bundle_count =
-      is_tail ? SalvageTailId::max_bundle_count : LiveSalvageId::max_bundle_count;
-  const BundleIndex start = index - index % max_bundle_count;
-  BundleIndex end_bundle = start;
-  const auto send_releases = [&](const std::vector<Release>& releases) {
-    for (const Release& release : releases) {
-      const auto* video = std::get_if<VideoRelease>(&release);
-      if (video != nullptr) end_bundle = video->bundle + 1;
-      // The index after the last bundle must name the same salvage.
-      if ((video != nullptr ? video->bundle : std::get<AudioRelease>(release).bundle) + 1 <
-          start + max_bundle_count)
-        send(subscription, release);
-    }
-  };
-  is_tail ? send_releases(reader.build_tail(SalvageTailId::decode_index(index)))
-          : send_releases(reader.get_salvage(unit_count));
-  // The edge does not ask this leader again, and the HLS packager reads no tail.
-  if (is_end_expected_ && reader.needs_end(unit_count) &&
-      runtime_.now() < subscription.open_time + interruption_timeout)
-    return;
-  const bool is_final = end.has_salvage && !is_truncated_;
-  send_releases(reader.build_extension(unit_count, end_bundle, is_final));
-  if (!is_final && subscription.next_video == end_bundle)
-    end.live_salvage_start = reader.find_tail_start(unit_count);
-  if (end.live_salvage_start != 0) {
-    end.last_resumable_bundle = end_bundle;
-  } else if (!is_tail) {
-    end.last_resumable_bundle = reader.find_last_resumable_bundle(unit_count);
-  }
-  send_end(subscription, end);
-}
-
-bool OutputStreams::has_carried_end() {
-  if (carried_units_ == nullptr || std::ranges::none_of(*carried_units_, &CarriedUnits::is_ended))
-    return false;
-  if (end_reader_ && end_reader_->is_outdated()) end_reader_.reset();
-  if (!end_reader_) end_reader_.emplace(log_, first_salvage_bundle, carried_units_, request_flush_);
-  return end_reader_->read_units() && end_reader_->has_ended();
-}
-
-void OutputStreams::send_end(Subscription& subscription, OutputEnded message) const {
-  message.stream = subscription.stream;
-  message.is_truncated = is_truncated_;
-  message.unverified_end = unverified_end_;
+void OutputStreams::send_end(Subscription& subscription) {
   // A range that stops before the end of the stream is closed by its subscriber.
-  if (std::ranges::min(subscription.next_audio) < subscription.end_bundle) subscription.link->send(message);
+  if (std::ranges::min(subscription.next_audio) < subscription.end_bundle)
+    subscription.link->send(OutputEnded{.stream = subscription.stream});
   subscription.is_closed = true;
 }
 
@@ -302,6 +187,7 @@ void OutputStreams::accept(Subscription& subscription) {
     accepted.languages.push_back(output.language);
     if (max_output_delay_ > 0us) accepted.output_delays.push_back(compute_output_delay(config, output));
   }
+  accepted.cuts = cuts_;
   accepted.playout_delay = config.request.playout_delay;
   if (max_viewer_delay_ > 0us && subscription.is_start_optional && accepted.first_bundle < last_join_bundle_)
     accepted.backlog_end = last_join_bundle_ + 1;
@@ -322,21 +208,12 @@ bool OutputStreams::start_replay(Subscription& subscription, LogIndex commit_ind
 }
 
 bool OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) {
-  if (subscription.next_video >= first_live_salvage_bundle) {
-    if (live_salvage_end_)
-      send_live_salvage(subscription, {.is_interrupted = live_salvage_end_->is_interrupted});
-    // The edge may have learned of the interruption first.
-    if (live_salvage_end_ || runtime_.now() < subscription.open_time + interruption_timeout) return false;
-  }
-  // A log with a leader has no other salvage.
-  if (subscription.next_video >= first_salvage_bundle) {
-    accept(subscription);
-    send_end(subscription, {});
-  }
   const BundleIndex max_live_bundle_lag = (max_live_lag + max_viewer_delay_) / 1s * max_bundles_per_second;
   std::vector<Release> releases;
   while (!subscription.is_closed && subscription.link->get_queued_size() <= max_queued_size_for_replay) {
     const bool has_replay = subscription.replay != nullptr || start_replay(subscription, commit_index);
+    // A refusal or a wait may be about an index of another generation, which the cuts let the edge recognize.
+    if (!cuts_.empty() && !subscription.is_start_optional) accept(subscription);
     if (!has_replay && log_.is_history_pending()) return false;
     if (has_replay && subscription.next_video + max_live_bundle_lag < last_join_bundle_ &&
         subscription.replay->needs_read(commit_index) && !budget_.try_start(OptionalWork::replay_chunk))
@@ -347,7 +224,6 @@ bool OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) 
     releases.clear();
 
     if (status == LogReplay::Status::failed && log_.is_history_pending()) {
-      // A last copy that has found a leader again may have skipped to the head of its log.
       subscription.replay = nullptr;
       return false;
     }
@@ -357,9 +233,8 @@ bool OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) 
       subscription.is_closed = true;
     } else if (status == LogReplay::Status::complete) {
       // The replay may have started from a checkpoint that follows the end.
-      if (subscription.replay->get_state().get_outputs().is_finished && !subscription.is_closed) {
-        send(subscription, EndRelease{subscription.replay->get_state().get_input().is_interrupted});
-      }
+      if (subscription.replay->get_state().get_outputs().is_finished && !subscription.is_closed)
+        send_end(subscription);
       return true;
     } else if (subscription.replay->is_reading()) {
       return false;

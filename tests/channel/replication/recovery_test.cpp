@@ -68,23 +68,6 @@ TEST_F(RecoveryTest, FetchesFromTheOtherVoterOnceTheMostCurrentOneHasFailed) {
   EXPECT_EQ(count_fetches(), 2);
 }
 
-TEST_F(RecoveryTest, ExpectsEntriesWhileAReachablePeerHasAMoreCurrentLog) {
-  peers[lagging_peer].is_up = true;
-  recovery.handle_tick(false);
-  EXPECT_TRUE(recovery.may_receive_entries());
-  environment.now += environment.timing.get_stall_timeout();
-  EXPECT_FALSE(recovery.may_receive_entries());
-
-  deliver_answer(lagging_peer, initial_member_answer);
-  EXPECT_TRUE(recovery.may_receive_entries());
-  // The loss starts another round, which discards the answers.
-  peers[other_peer].is_lost = true;
-  EXPECT_EQ(recovery.evaluate_answers(), std::nullopt);
-  EXPECT_TRUE(recovery.may_receive_entries());
-  peers[lagging_peer].is_up = false;
-  EXPECT_FALSE(recovery.may_receive_entries());
-}
-
 // Before its loss, other_peer may have won a term with a vote that this replica has forgotten, and committed
 // entries with lagging_peer.
 TEST_F(RecoveryTest, LossOfAMemberNeedsNewAnswersAndSkipsTerms) {

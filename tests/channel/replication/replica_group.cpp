@@ -11,6 +11,7 @@ namespace tracksplit {
 namespace {
 
 constexpr size_t history_chunk_entry_count = 100;
+constexpr NodeId ingest{100};
 
 ReplicaState make_initial_state(std::vector<NodeId> voters = {NodeId{1}, NodeId{2}, NodeId{3}}) {
   return {.base = {.membership = {.voters = std::move(voters), .placement_version = 1}},
@@ -29,15 +30,29 @@ std::string format_range(const LogSuffix& suffix) {
   return fmt::format("entries={}..{}", index + 1, index + suffix.entries.count);
 }
 
+/// Prints a term of a later generation as "generation.election".
+std::string format_term(Term term) {
+  const uint32_t generation = get_generation_number(term);
+  return generation == 0 ? fmt::to_string(term)
+                         : fmt::format("{}.{}", generation, term - make_first_term(generation));
+}
+
+const char* get_state_name(const Replica& replica) {
+  constexpr std::array role_names{"follower", "pre_candidate", "candidate", "leader"};
+  if (replica.is_taking_over()) return "taking_over";
+  if (replica.is_detached()) return "detached";
+  return replica.is_recovering() ? "recovering" : role_names.at(to_integer(replica.get_role()));
+}
+
 struct MessageFormatter {
   std::string operator()(const Append& message) const {
-    return fmt::format("Append term={} {} commit={}", message.term, format_range(message.suffix),
+    return fmt::format("Append term={} {} commit={}", format_term(message.term), format_range(message.suffix),
                        message.commit_index);
   }
   std::string operator()(const AppendReply& message) const {
     constexpr std::array names{"synced", "mismatch", "not_ready"};
-    return fmt::format("AppendReply term={} {} index={}", message.term, names.at(to_integer(message.status)),
-                       message.position.index);
+    return fmt::format("AppendReply term={} {} index={}", format_term(message.term),
+                       names.at(to_integer(message.status)), message.position.index);
   }
   std::string operator()(const VoteRequest& message) const {
     return fmt::format("{}VoteRequest term={}", message.is_pre_vote ? "Pre" : "", message.term);
@@ -57,6 +72,11 @@ struct MessageFormatter {
   }
   std::string operator()(const HistoryRequest& message) const {
     return fmt::format("HistoryRequest last={}", message.last_entry.index);
+  }
+  std::string operator()(const Seal& message) const { return fmt::format("Seal round={}", message.round); }
+  std::string operator()(const SealAnswer& message) const {
+    return fmt::format("SealAnswer round={} last={} trusted=[{}]", message.round, message.last_entry.index,
+                       fmt::join(message.trusted_generations, ","));
   }
 };
 
@@ -100,8 +120,15 @@ std::string ReplicaGroup::run_command(const std::string& line) {
          publish_placement(arguments);
        }},
       {"place", [&] { publish_placement(arguments); }},
+      {"take_over", [&] { publish_generation(arguments); }},
+      {"seal_ingest",
+       [&] {
+         Replica& replica = *get_node().replica;
+         replica.handle_ingest_seal(ingest, replica.get_term(), std::nullopt);
+       }},
       {"pause", [&] { get_node().health = Health::paused; }},
       {"resume", [&] { get_node().health = Health::running; }},
+      {"inform", [&] { get_node().replica->set_placement(placement_); }},
       {"kill",
        [&] {
          get_node().health = Health::killed;
@@ -129,7 +156,27 @@ std::string ReplicaGroup::run_command(const std::string& line) {
 }
 
 void ReplicaGroup::publish_placement(const std::vector<uint64_t>& replicas) {
-  placement_ = {.version = placement_.version + 1};
+  add_replicas(replicas);
+  for (auto& [id, node] : nodes_) node.replica->set_placement(placement_);
+}
+
+void ReplicaGroup::publish_generation(const std::vector<uint64_t>& voters) {
+  add_replicas(voters);
+  const auto number = static_cast<uint32_t>(placement_.generations.size() + 1);
+  GenerationEntry generation{.id = ChannelId{1 + number},
+                             .term = make_first_term(number),
+                             .placement_version = placement_.version,
+                             .ingest = ingest};
+  for (const NodeId id : placement_.replicas)
+    generation.voters.push_back({id, nodes_.at(id).environment.boot_id});
+  placement_.generations.push_back(generation);
+  for (const NodeId id : placement_.replicas) {
+    if (nodes_.at(id).health == Health::running) nodes_.at(id).replica->set_placement(placement_);
+  }
+}
+
+void ReplicaGroup::add_replicas(const std::vector<uint64_t>& replicas) {
+  placement_ = {.version = placement_.version + 1, .generations = placement_.generations};
   for (const uint64_t id : replicas) placement_.replicas.push_back(NodeId{id});
   for (const auto& [id, node] : nodes_) {
     if (!contains_node(placement_.replicas, id)) placement_.retiring.push_back(id);
@@ -152,7 +199,6 @@ void ReplicaGroup::publish_placement(const std::vector<uint64_t>& replicas) {
                             : ReplicaState{.created_placement_version = placement_.version};
     start_replica(node);
   }
-  for (auto& [id, node] : nodes_) node.replica->set_placement(placement_);
 }
 
 void ReplicaGroup::start_replica(Node& node) {
@@ -169,6 +215,7 @@ void ReplicaGroup::start_replica(Node& node) {
   node.health = Health::running;
   node.synced_write_count = 0;
   node.environment.effects = {};
+  ++node.environment.boot_id;
   node.replica.emplace(node.environment, node.log.emplace(std::move(stored))).set_placement(placement_);
 }
 
@@ -199,6 +246,11 @@ void ReplicaGroup::run_until_idle() {
 bool ReplicaGroup::run_step(Node& node) {
   node.replica->count_votes();
   node.replica->flush();
+  if (const Takeover::Adoption* adoption = node.replica->find_adoption()) {
+    node.adoption = *adoption;
+    node.replica->start_generation({});
+    return true;
+  }
   const bool has_effects = apply_effects(node);
   return sync_writes(node) || has_effects;
 }
@@ -209,6 +261,7 @@ bool ReplicaGroup::sync_writes(Node& node) {
   auto& entries = node.synced_entries;
   node.log->take_writes([&](const LogWrite& write) {
     ++node.synced_write_count;
+    if (write.is_reset) entries.clear();
     if (write.state == nullptr) {
       entries.erase(entries.lower_bound(write.first_index), entries.end());
     } else {
@@ -258,21 +311,22 @@ void ReplicaGroup::deliver_message(NodeId sender, NodeId receiver, ReplicaMessag
 }
 
 void ReplicaGroup::print_status() {
-  constexpr std::array role_names{"follower", "pre_candidate", "candidate", "leader"};
   for (const auto& [id, node] : nodes_) {
     if (node.health == Health::killed) continue;
     const Replica& replica = *node.replica;
     const Membership& membership = node.log->get_membership();
     output_ += fmt::format(
-        "{} {} term={} base={} commit={} last={}{}{}{}", to_integer(id),
-        replica.is_recovering() ? "recovering" : role_names.at(to_integer(replica.get_role())),
-        replica.get_term(), node.log->get_base_index(), replica.get_commit_index(),
+        "{} {} term={} base={} commit={} last={}{}{}{}", to_integer(id), get_state_name(replica),
+        format_term(replica.get_term()), node.log->get_base_index(), replica.get_commit_index(),
         node.log->get_last_index(), format_nodes("voters", membership.voters),
         format_nodes("outgoing", membership.outgoing_voters), format_nodes("learners", membership.learners));
     for (const LogFragment& fragment : node.log->get_state().fragments)
       output_ += fmt::format(" fragment={}..{}", fragment.base.last_removed.index + 1, fragment.last_index);
     if (replica.is_leader())
       output_ += fmt::format(" complete_voters={}", replica.get_leadership().count_complete_voters());
+    if (node.adoption)
+      output_ += fmt::format(" {} shared={}", node.adoption->is_lossless ? "lossless" : "lossy",
+                             node.adoption->shared_index);
     output_ += '\n';
   }
 }

@@ -18,7 +18,9 @@ namespace tracksplit {
 ///   append NODE COUNT   appends entries at the leader
 ///   checkpoint NODE     appends a checkpoint that needs no earlier entry
 ///   place NODE...       publishes the next placement, and creates its missing replicas
-///   pause|resume NODE   stops a node without a sign; its messages are lost
+///   take_over NODE...   publishes the next generation to its running voters; the first is its recovery
+///   leader inform NODE         gives a node the latest placement seal_ingest NODE    the ingest's seal
+///   reaches a recovery leader pause|resume NODE   stops a node without a sign; its messages are lost
 ///   kill|restart NODE   closes its links; starts it again from its disk
 ///   roll_back NODE      empties the disk of a killed founder, which keeps its identity
 ///   lose NODE           declares a node lost; it runs on unless it is killed
@@ -41,11 +43,15 @@ class ReplicaGroup {
     ReplicaState synced_state;
     std::map<LogIndex, LogEntry> synced_entries;
     uint64_t synced_write_count = 0;
+    /// Of its latest takeover.
+    std::optional<Takeover::Adoption> adoption;
     std::optional<ReplicaLog> log;
     std::optional<Replica> replica;
   };
 
   void publish_placement(const std::vector<uint64_t>& replicas);
+  void publish_generation(const std::vector<uint64_t>& voters);
+  void add_replicas(const std::vector<uint64_t>& replicas);
   void start_replica(Node& node);
   void run_for(Duration duration);
   void advance_time(Duration duration);

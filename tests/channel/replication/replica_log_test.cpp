@@ -166,18 +166,19 @@ TEST_F(ReplicaLogTest, HistoryWithinThePlayoutDelayIsCachedUntilItIsReleased) {
 }
 
 // A replica that has fetched its log without a leader has been told no commit index.
-TEST_F(ReplicaLogTest, OutdatedLogAcceptsTheSalvageOfAReplicaWithoutACommitIndex) {
+TEST_F(ReplicaLogTest, OutdatedLogAcceptsTheHeadThatTheCheckpointsProveCommitted) {
   append_term(Term{1}, 0);
   ReplicaLog outdated({.config = log.get_config()});
   ASSERT_TRUE(outdated.merge_suffix(log.get_cached_suffix(LogIndex{1}, 1000)));
   for (uint64_t index = 2; index <= 10; ++index)
     log.append(
         {Term{1}, CheckpointRecord{.replay_from = LogIndex{index}, .commit_index = LogIndex{index - 1}}});
-  ASSERT_EQ(log.find_salvage_base(), LogIndex{8});
+  log.advance_commit_index(log.get_recorded_commit_index());
+  ASSERT_EQ(log.find_head_base(), LogIndex{8});
 
-  LogSuffix salvage = log.get_cached_suffix(log.find_salvage_base() + 1, 1000);
-  log.allow_skip(salvage);
-  ASSERT_TRUE(outdated.merge_suffix(salvage));
+  LogSuffix head = log.get_cached_suffix(log.find_head_base() + 1, 1000);
+  log.allow_skip(head);
+  ASSERT_TRUE(outdated.merge_suffix(head));
   EXPECT_EQ(outdated.get_last_entry(), log.get_last_entry());
 }
 

@@ -5,15 +5,15 @@
 
 namespace tracksplit {
 
-/// Tells the coordinator how current a replica is while it has no leader, unless an election is likely to end
-/// that. The coordinator chooses the most current one as the last copy.
-class OrphanReporter {
+/// Repeats a ReplicaReport while a replica has no leader, unless an election is likely to end that. From
+/// these reports, the coordinator decides on a takeover and chooses its recovery leader.
+class ReplicaReporter {
  public:
   void handle_tick(const Replica& replica, Directory& directory, Instant now);
 
  private:
   Instant next_report_time_;
-  std::optional<Instant> leaderless_since_;
+  bool was_taking_over_ = false;
 };
 
 }  // namespace tracksplit

@@ -1,0 +1,229 @@
+#include "channel/replication/takeover.h"
+
+#include "channel/replication/recovery.h"
+
+namespace tracksplit {
+namespace {
+
+Membership make_membership(const GenerationEntry& generation) {
+  Membership membership{.placement_version = generation.placement_version};
+  for (const GenerationVoter& voter : generation.voters) membership.voters.push_back(voter.id);
+  return membership;
+}
+
+uint32_t get_log_generation(const SealAnswer& answer) {
+  return get_generation_number(answer.last_entry.term);
+}
+
+}  // namespace
+
+Takeover::Takeover(ReplicaEnvironment& environment, ReplicaLog& log, const Placement& placement)
+    : environment_(environment),
+      log_(log),
+      placement_(placement),
+      generation_(placement.generations.back()),
+      answer_deadline_(environment.now + environment.timing.get_seal_timeout()) {
+  handle_tick();
+}
+
+std::optional<uint32_t> Takeover::find_own_round() const {
+  if (!answers_.contains(environment_.self)) return 0U;
+  const auto* confirming = std::get_if<Confirming>(&phase_);
+  if (confirming == nullptr || confirming->confirmed_nodes.contains(environment_.self)) return std::nullopt;
+  return round_;
+}
+
+std::vector<NodeId> Takeover::list_holders() const {
+  std::vector<NodeId> holders = list_possible_holders(log_.get_membership(), placement_);
+  for (const auto& [number, membership] : list_open_generations())
+    holders = merge_nodes(std::move(holders), list_members(membership));
+  std::erase_if(holders, [&](NodeId node) { return environment_.is_lost(node); });
+  return holders;
+}
+
+void Takeover::send_seal(NodeId peer) {
+  if (peer == environment_.self) return;
+  asked_nodes_.insert(peer);
+  const auto* confirming = std::get_if<Confirming>(&phase_);
+  if (!answers_.contains(peer)) {
+    environment_.send(peer, Seal{log_.get_channel(), generation_.term, 0});
+  } else if (confirming != nullptr && confirming->nodes.contains(peer) &&
+             !confirming->confirmed_nodes.contains(peer)) {
+    environment_.send(peer, Seal{log_.get_channel(), generation_.term, round_});
+  }
+}
+
+void Takeover::handle_link_up(NodeId peer) {
+  if (asked_nodes_.contains(peer)) send_seal(peer);
+}
+
+void Takeover::handle_tick() {
+  if (environment_.now >= next_request_time_) {
+    next_request_time_ = environment_.now + environment_.timing.get_probe_interval();
+    for (const NodeId node : list_holders()) send_seal(node);
+  }
+  advance_phase();
+}
+
+void Takeover::handle_answer(NodeId peer, const SealAnswer& answer) {
+  if (find_adoption() != nullptr || (std::holds_alternative<Fetching>(phase_) && answers_.contains(peer)))
+    return;
+  auto* confirming = std::get_if<Confirming>(&phase_);
+  if (confirming == nullptr || !confirming->nodes.contains(peer)) {
+    answers_[peer] = answer;
+  } else if (answers_.at(peer).boot_id != answer.boot_id) {
+    answers_[peer] = answer;
+    phase_.emplace<Sealing>();
+  } else if (answer.round == round_) {
+    confirming->confirmed_nodes.insert(peer);
+  }
+  for (const NodeId node : list_holders()) {
+    if (!asked_nodes_.contains(node)) send_seal(node);
+  }
+  advance_phase();
+}
+
+void Takeover::handle_ingest_seal(NodeId ingest, std::optional<SourceTime> released_bound) {
+  if (ingest != generation_.ingest) return;
+  is_ingest_sealed_ = true;
+  released_bound_ = std::max(released_bound_, released_bound);
+  advance_phase();
+}
+
+NodeId Takeover::find_most_current_node(bool needs_head) const {
+  const auto get_rank = [&](NodeId node) {
+    const SealAnswer& answer = answers_.at(node);
+    return std::tuple(answer.last_entry, !answer.membership.voters.empty(), node == environment_.self);
+  };
+  NodeId best_node = NodeId::none;
+  for (const auto& [node, answer] : answers_) {
+    if ((answer.has_head || !needs_head) &&
+        (best_node == NodeId::none || get_rank(node) > get_rank(best_node)))
+      best_node = node;
+  }
+  return best_node;
+}
+
+std::vector<std::pair<uint32_t, Membership>> Takeover::list_open_generations() const {
+  const NodeId node = find_most_current_node(/*needs_head=*/false);
+  if (node == NodeId::none) return {};
+  const uint32_t first_number = get_log_generation(answers_.at(node));
+  std::vector<std::pair<uint32_t, Membership>> generations{{first_number, answers_.at(node).membership}};
+  for (const GenerationEntry& generation : placement_.generations) {
+    const uint32_t number = get_generation_number(generation.term);
+    if (number > first_number && generation.term < generation_.term)
+      generations.emplace_back(number, make_membership(generation));
+  }
+  return generations;
+}
+
+bool Takeover::is_lossless(const NodePredicate& is_counted) const {
+  const NodeId source = choose_source();
+  if (generation_.is_log_behind || source == NodeId::none ||
+      answers_.at(source).last_entry < answers_.at(find_most_current_node(/*needs_head=*/false)).last_entry)
+    return false;
+  return std::ranges::all_of(list_open_generations(), [&](const auto& generation) {
+    return environment_.is_quorum(generation.second, [&](NodeId node) {
+      return is_counted(node) &&
+             std::ranges::count(answers_.at(node).trusted_generations, generation.first) != 0;
+    });
+  });
+}
+
+bool Takeover::may_cut() const {
+  const bool is_overdue = environment_.now >= answer_deadline_;
+  const std::vector<NodeId> holders = list_holders();
+  const auto has_answered = [&](NodeId node) { return answers_.contains(node); };
+  const bool awaits_answer = !is_overdue && !std::ranges::all_of(holders, [&](NodeId node) {
+    return has_answered(node) || contains_node(generation_.silent_mergers, node);
+  });
+  if (awaits_answer || is_ingest_sealed_) return !awaits_answer;
+  if (generation_.ingest != NodeId::none && !is_overdue) return false;
+  // Nothing could replay what a cut loses, so no missing node may hold a further unit.
+  const NodeId source = choose_source();
+  return (source != NodeId::none && answers_.at(source).has_stream_end) ||
+         std::ranges::all_of(holders, has_answered);
+}
+
+void Takeover::advance_phase() {
+  if (find_adoption() != nullptr || !answers_.contains(environment_.self)) return;
+  if (const auto* fetching = std::get_if<Fetching>(&phase_)) {
+    if (environment_.now < fetching->deadline) return;
+    // The source is asked again, and counts again if it answers.
+    answers_.erase(fetching->source);
+    // What was fetched may have replaced the head of the local log.
+    answers_.erase(environment_.self);
+    phase_.emplace<Sealing>();
+    return;
+  }
+  if (const auto* confirming = std::get_if<Confirming>(&phase_)) {
+    if (is_lossless([&](NodeId node) { return confirming->confirmed_nodes.contains(node); }))
+      return start_fetch(true);
+    if (environment_.now < confirming->deadline) return;
+    if (may_cut()) return start_fetch(false);
+    // Slow disks can still confirm, so only a further answer is a reason to start again.
+    if (confirming->nodes.size() == answers_.size()) return;
+    phase_.emplace<Sealing>();
+  }
+  if (is_lossless([&](NodeId node) { return answers_.contains(node); })) {
+    ++round_;
+    auto& confirming = phase_.emplace<Confirming>();
+    confirming.deadline = environment_.now + environment_.timing.get_seal_timeout();
+    for (const auto& [node, answer] : answers_) confirming.nodes.insert(node);
+    for (const NodeId node : confirming.nodes) send_seal(node);
+  } else if (may_cut()) {
+    start_fetch(false);
+  }
+}
+
+void Takeover::start_fetch(bool is_lossless) {
+  const NodeId source = choose_source();
+  const EntryId last_entry = source == NodeId::none ? EntryId{} : answers_.at(source).last_entry;
+  // The local log is ahead only if it lacks its head, and then nothing can be rebuilt from it.
+  if (source != environment_.self && log_.get_last_entry() >= last_entry) log_.discard_entries();
+  if (source == environment_.self || log_.get_last_entry() == last_entry) return adopt_log(is_lossless);
+  phase_.emplace<Fetching>(Fetching{source, is_lossless});
+  send_fetch(log_.get_last_entry());
+}
+
+void Takeover::send_fetch(EntryId position) {
+  auto& fetching = std::get<Fetching>(phase_);
+  fetching.deadline = environment_.now + environment_.timing.get_reply_timeout();
+  environment_.send(fetching.source,
+                    RecoveryFetch{log_.get_channel(), to_integer(generation_.term), position});
+}
+
+void Takeover::handle_entries(NodeId peer, RecoveryEntries message) {
+  const auto* fetching = std::get_if<Fetching>(&phase_);
+  if (fetching == nullptr || peer != fetching->source || message.nonce != to_integer(generation_.term))
+    return;
+  const std::optional<EntryId> position = merge_fetched_entries(environment_, log_, std::move(message));
+  if (!position) return;
+  log_.get_last_entry() >= answers_.at(peer).last_entry ? adopt_log(fetching->is_lossless)
+                                                        : send_fetch(*position);
+}
+
+void Takeover::adopt_log(bool is_lossless) {
+  const EntryId last_entry = log_.get_last_entry();
+  for (const auto& [node, answer] : answers_) {
+    const auto [term, index] = answer.committed_entry;
+    // A later generation may have committed a tail that this log's own generation had replaced.
+    if (get_log_generation(answer) <= get_generation_number(last_entry.term) &&
+        index >= log_.get_base_index() && index <= last_entry.index && log_.get_entry_term(index) == term)
+      log_.advance_commit_index(index);
+  }
+  // Beyond the commit index, the source may be a deposed leader whose entries viewers have never received.
+  const LogIndex shared_index = is_lossless ? last_entry.index : log_.get_commit_index();
+  phase_.emplace<Adoption>(Adoption{is_lossless, generation_.is_log_behind ? LogIndex{} : shared_index});
+}
+
+GenerationRecord Takeover::make_record(std::vector<BundleIndex> shared_bundle_ends) const {
+  const auto& [is_lossless, shared_index] = std::get<Adoption>(phase_);
+  return {
+      .cut = {generation_.id, std::move(shared_bundle_ends), is_lossless ? std::nullopt : released_bound_},
+      .membership = make_membership(generation_),
+      .is_lossless = is_lossless,
+      .shared_index = shared_index};
+}
+
+}  // namespace tracksplit
