@@ -46,6 +46,8 @@ class Viewer {
     std::function<void(const ChannelSuspension& suspension)> on_suspension;
     /// With `is_adaptive` or `accepts_salvage`. The next bundle's video starts with a keyframe.
     std::function<void(const BundlesSkipped& skipped)> on_skip;
+    /// A takeover has lost these acknowledged units. It precedes the first bundle after them.
+    std::function<void(const UnitsLost& loss)> on_loss;
   };
 
   Viewer(Runtime& runtime, ViewerOptions options, Handlers handlers);

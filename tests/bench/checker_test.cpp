@@ -267,10 +267,42 @@ TEST(Checker, AllowsFramesBeforeTheFirstKeyframeOfANewIncarnation) {
   for (const bool has_changed_incarnation : {false, true}) {
     VerifiedRun run;
     run.ledger.record_outcome(Source::video, 0, UnitOutcome::acknowledged, std::nullopt);
-    if (has_changed_incarnation) run.ledger.record_incarnation_change();
+    if (has_changed_incarnation) run.ledger.record_incarnation_change(true);
     run.ledger.record_outcome(Source::video, 1, UnitOutcome::rejected, RejectReason::missing_keyframe);
     EXPECT_EQ(count_violations(run.recorder.measurements.violations),
               (has_changed_incarnation ? ViolationCounts{} : ViolationCounts{{"unacked_unit", 1}}));
+  }
+}
+
+TEST(Checker, ReportsAnUnknownOutcomeAndAnUnexpectedIncarnation) {
+  VerifiedRun run;
+  run.ledger.record_outcome(Source::video, 0, UnitOutcome::unknown, std::nullopt);
+  run.ledger.check_completeness({1, 0});
+  run.ledger.record_incarnation_change(false);
+  EXPECT_EQ(count_violations(run.recorder.measurements.violations),
+            (ViolationCounts{{"premature_end", 1}, {"unacked_unit", 1}}));
+}
+
+TEST(Checker, ReportsEachUnitThatASpliceSkipsOrRepeats) {
+  // The new generation starts at a keyframe, and the viewer has left the old one `shift` bundles before it.
+  for (const int shift : {0, -1, 1}) {
+    VerifiedRun run;
+    const std::vector<Bundle> bundles = run.make_bundles();
+    const auto keyframe = std::ranges::find_if(bundles.begin() + 5, bundles.end(), [](const Bundle& bundle) {
+      return !bundle.video.frames.empty() && bundle.video.frames.back().unit.has_flag(unit_flags::keyframe);
+    });
+    ViolationLog violations;
+    StreamChecker stream("viewer", violations);
+    stream.handle_accepted({ChannelId{1}, 0});
+    for (const Bundle& bundle : std::span(bundles.begin(), keyframe - shift)) stream.check_bundle(bundle);
+    stream.handle_accepted({ChannelId{2}, keyframe->index});
+    EXPECT_TRUE(stream.is_splicing());
+    for (const Bundle& bundle : std::span(keyframe, bundles.end())) stream.check_bundle(bundle);
+    EXPECT_FALSE(stream.is_splicing());
+    const ViolationCounts counts = count_violations(violations);
+    EXPECT_EQ(counts.empty(), shift == 0);
+    EXPECT_EQ(counts.contains("missing_unit"), shift == 1);
+    EXPECT_EQ(counts.contains("duplicate_unit"), shift == -1);
   }
 }
 

@@ -110,8 +110,7 @@ void AudienceViewer::start_session() {
                     .channel = channel.get_name(),
                     .language = channel.get_group().languages[language],
                     .wait_for_channel = true,
-                    .is_adaptive = group.is_adaptive(),
-                    .accepts_salvage = false},
+                    .is_adaptive = group.is_adaptive()},
       Viewer::Handlers{
           .on_accepted = std::bind_front(&AudienceViewer::handle_accepted, this),
           .on_bundle =
@@ -123,9 +122,11 @@ void AudienceViewer::start_session() {
           .on_finished = std::bind_front(&AudienceViewer::handle_finished, this),
           .on_suspension =
               [this](const ChannelSuspension& suspension) {
+                session_->stream.allow_omission();
                 session_->meter.handle_suspension(!suspension.reason.empty(), context_.clock.now());
               },
-          .on_skip = [this](const BundlesSkipped& skipped) { session_->renditions->handle_skip(skipped); }});
+          .on_skip = [this](const BundlesSkipped& skipped) { session_->renditions->handle_skip(skipped); },
+          .on_loss = [this](const UnitsLost&) { session_->stream.allow_omission(); }});
 
   Duration end_time = group.stop.value_or(unbounded_time);
   if (group.mean_session) {
@@ -167,8 +168,10 @@ void AudienceViewer::handle_bundle(const Bundle& bundle) {
   const Duration now = context_.clock.now();
   if (session_->renditions != nullptr)
     session_->renditions->check_bundle(bundle, session_->viewer->get_rendition());
+  const bool is_spliced = session_->stream.is_splicing();
   raise_maximum(context_.recorder.measurements.skew, session_->stream.check_bundle(bundle));
-  if (session_->history) session_->history->check_bundle(bundle);
+  if (session_->history)
+    is_spliced ? session_->history->skip_bundle() : session_->history->check_bundle(bundle);
   session_->meter.handle_bundle(bundle, now);
   if (read_timer_ != nullptr) throttle_reading(bundle, now);
 }

@@ -38,7 +38,8 @@ void ChannelLedger::record_outcome(Source source, uint64_t sequence, UnitOutcome
   }
   if (outcome == UnitOutcome::rejected) rejected_[source].insert(sequence);
   if (reason == RejectReason::suspended) ++suspended_unit_count_;
-  // Without a reason, the unit belongs to the outage of an incarnation that lost its quorum.
+  // Without a reason, the outcome is unknown, which check_completeness judges.
+  if (!reason) ++unknown_unit_count_;
   is_allowed = !reason || reason == RejectReason::suspended ||
                (reason == RejectReason::late && is_sent_late(source, sequence)) ||
                (reason == RejectReason::missing_keyframe && is_allowed);
@@ -61,10 +62,15 @@ void ChannelLedger::record_delivery(size_t language_index, const Bundle& bundle)
   for (const OutputUnit& caption : bundle.audio.captions) record(output.captions, "caption", caption);
 }
 
-void ChannelLedger::record_salvage(size_t language_index, const Bundle& bundle) {
-  PerSource<SequenceSet>& units = outputs_[language_index].salvaged_units;
-  for (const OutputUnit& frame : bundle.video.frames) units.video.insert(frame.unit.sequence);
-  for (const OutputUnit& packet : bundle.audio.packets) units.audio.insert(packet.unit.sequence);
+void ChannelLedger::record_incarnation_change(bool is_expected) {
+  is_loss_allowed_.video = has_early_end_ = true;
+  if (is_expected) return;
+  violations_.add(Violation::premature_end, channel_.get_name(),
+                  "the publisher was moved to another incarnation");
+}
+
+void ChannelLedger::record_loss(size_t language_index) {
+  outputs_[language_index].missing_description = "were acknowledged, and a takeover has reported a loss";
 }
 
 void ChannelLedger::record_viewer_error(size_t language_index, std::string_view cause) {
@@ -73,11 +79,13 @@ void ChannelLedger::record_viewer_error(size_t language_index, std::string_view 
 }
 
 void ChannelLedger::record_refusal(std::string_view cause) {
+  has_early_end_ = true;
   if (channel_.get_group().may_be_refused) return;
   violations_.add(Violation::unexpected_refusal, channel_.get_name(), "{}", cause);
 }
 
 void ChannelLedger::record_eviction(const Error& cause, bool is_expected) {
+  has_early_end_ = true;
   if (is_expected && cause.code == ErrorCode::capacity_exhausted && !cause.message.empty()) return;
   violations_.add(Violation::unexpected_refusal, channel_.get_name(),
                   "refused after admission with code={}: {}", to_integer(cause.code), cause.message);
@@ -91,7 +99,7 @@ void ChannelLedger::record_suspension(std::string_view reason, Duration now, boo
 }
 
 SequenceSet ChannelLedger::find_missing_captions(const Output& output) const {
-  SequenceSet missing = output.units.audio.subtract(output.captions).subtract(output.salvaged_units.audio);
+  SequenceSet missing = output.units.audio.subtract(output.captions);
   // A late caption travels in the next bundle, and a stream that stays open without units has none.
   const bool stays_open = channel_.is_abandoned() && !channel_.get_outages().back().drops_connection;
   const bool is_only_tail = missing.get_ranges().size() == 1 && !output.captions.empty() &&
@@ -119,6 +127,10 @@ void ChannelLedger::report_units(Violation kind, std::string_view subject, std::
 }
 
 void ChannelLedger::check_completeness(const PerSource<uint64_t>& sent_counts) {
+  if (!has_early_end_) {
+    violations_.add_many(Violation::unacked_unit, unknown_unit_count_, channel_.get_name(),
+                         "units have an unknown outcome, although the broadcast has continued");
+  }
   if (!has_suspension_notice_) {
     violations_.add_many(Violation::unacked_unit, suspended_unit_count_, channel_.get_name(),
                          "units were rejected as suspended, but the publisher got no notice");
@@ -131,10 +143,8 @@ void ChannelLedger::check_completeness(const PerSource<uint64_t>& sent_counts) {
                            outcome_counts_[source], sent_counts[source] - 1);
     }
     for (const Output& output : outputs_) {
-      report_units(
-          Violation::missing_unit, output.subject, track,
-          acknowledged_[source].subtract(output.units[source]).subtract(output.salvaged_units[source]),
-          output.missing_description);
+      report_units(Violation::missing_unit, output.subject, track,
+                   acknowledged_[source].subtract(output.units[source]), output.missing_description);
       report_units(Violation::divergent_history, output.subject, track,
                    rejected_[source].intersect(output.units[source]), "were rejected but delivered");
     }

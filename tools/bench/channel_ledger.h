@@ -15,10 +15,12 @@ class ChannelLedger {
   void record_outcome(Source source, uint64_t sequence, UnitOutcome outcome,
                       std::optional<RejectReason> reason);
   void record_delivery(size_t language_index, const Bundle& bundle);
-  /// These units count as delivered, and may repeat those of the output.
-  void record_salvage(size_t language_index, const Bundle& bundle);
-  /// The frames before the next keyframe belong to the outage, even if no earlier unit was lost in it.
-  void record_incarnation_change() { is_loss_allowed_.video = true; }
+  /// The publisher was accepted in another incarnation. `is_expected` if the previous one had reason to end.
+  /// The frames before the next keyframe then belong to the outage.
+  void record_incarnation_change(bool is_expected);
+  /// The benchmark's publishers can replay every unit, so a loss excuses nothing. The reports of the output's
+  /// missing units name it.
+  void record_loss(size_t language_index);
   /// The output's viewer got a final error, which the reports of its missing units then name.
   void record_viewer_error(size_t language_index, std::string_view cause);
   /// The cluster refused the channel or never answered.
@@ -38,7 +40,6 @@ class ChannelLedger {
     std::string subject;
     PerSource<SequenceSet> units;
     SequenceSet captions;
-    PerSource<SequenceSet> salvaged_units;
     std::string missing_description = "were acknowledged but not delivered";
   };
 
@@ -57,6 +58,9 @@ class ChannelLedger {
   /// it.
   PerSource<bool> is_loss_allowed_;
   uint64_t suspended_unit_count_ = 0;
+  uint64_t unknown_unit_count_ = 0;
+  /// The channel was refused or has ended, which leaves its last units without an outcome.
+  bool has_early_end_ = false;
   bool has_suspension_notice_ = false;
   std::vector<Output> outputs_;
 };

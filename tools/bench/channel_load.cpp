@@ -128,7 +128,11 @@ void ChannelLoad::handle_accepted(ChannelId incarnation, const std::string& addr
     }
   }
   if (incarnation == incarnation_) return;
-  if (std::exchange(incarnation_, incarnation) != ChannelId::none) ledger_.record_incarnation_change();
+  if (std::exchange(incarnation_, incarnation) != ChannelId::none) {
+    // Only a long absence of the publisher or a lack of capacity ends a broadcast.
+    ledger_.record_incarnation_change(started_outage_count_ > 0 ||
+                                      recorder.cluster.may_end_channel(channel_, context_.clock.now()));
+  }
   for (size_t language = 0; language < verifiers_.size(); ++language) start_viewer(language);
 }
 
@@ -158,48 +162,25 @@ void ChannelLoad::start_viewer(size_t language_index) {
             }
             handle_viewer_end();
           },
-      .on_salvage =
-          [this, &verifier, index, language_index](const Cursor& cursor) {
-            verifier.expect_salvage(index);
-            start_salvage_viewer(language_index, cursor);
-          },
       .on_suspension =
           [this, &verifier, index](const ChannelSuspension& suspension) {
             verifier.handle_suspension(index, !suspension.reason.empty(), context_.clock.now());
-          }};
-  add_pinned_viewer(language_index, {incarnation_, 0}, std::move(handlers));
-}
-
-void ChannelLoad::start_salvage_viewer(size_t language_index, const Cursor& cursor) {
-  OutputVerifier& verifier = verifiers_[language_index];
-  add_pinned_viewer(language_index, cursor,
-                    {.on_bundle =
-                         [this, &verifier](const Bundle& bundle) {
-                           channel_.visit_renumbered(
-                               bundle, std::bind_front(&OutputVerifier::handle_salvage, &verifier));
-                         },
-                     .on_finished =
-                         [this, language_index](const std::optional<Error>& error) {
-                           if (error) ledger_.record_viewer_error(language_index, error->message);
-                           handle_viewer_end();
-                         }});
-}
-
-void ChannelLoad::handle_viewer_end() {
-  if (--open_viewer_count_ == 0 && publisher_ == nullptr) close();
-}
-
-void ChannelLoad::add_pinned_viewer(size_t language_index, const Cursor& cursor, Viewer::Handlers handlers) {
+          },
+      .on_loss = [&verifier, index](const UnitsLost&) { verifier.handle_loss(index); }};
   ++open_viewer_count_;
   viewers_.push_back(std::make_unique<Viewer>(
       context_.runtime,
       ViewerOptions{.addresses = rotate_addresses(context_.endpoints.edges, channel_.get_index()),
                     .channel = channel_.get_name(),
                     .language = channel_.get_group().languages[language_index],
-                    .cursor = cursor,
+                    .cursor = Cursor{incarnation_, 0},
                     .pin_incarnation = true,
                     .wait_for_channel = true},
       std::move(handlers)));
+}
+
+void ChannelLoad::handle_viewer_end() {
+  if (--open_viewer_count_ == 0 && publisher_ == nullptr) close();
 }
 
 void ChannelLoad::handle_outcome(const Unit& unit, UnitOutcome outcome, std::optional<RejectReason> reason) {

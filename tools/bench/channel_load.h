@@ -34,8 +34,6 @@ class ChannelLoad final : public LoadClient {
   void handle_suspension(const ChannelSuspension& suspension);
   void handle_publisher_finished(const std::optional<Error>& error);
   void start_viewer(size_t language_index);
-  void start_salvage_viewer(size_t language_index, const Cursor& cursor);
-  void add_pinned_viewer(size_t language_index, const Cursor& cursor, Viewer::Handlers handlers);
   void handle_viewer_end();
 
   LoadContext& context_;

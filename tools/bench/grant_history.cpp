@@ -10,7 +10,9 @@ std::optional<std::string> GrantHistory::add_entry(LogIndex index, const LogEntr
   TermHistory& term = terms_[entry.term];
   if (index < term.end_index) return std::nullopt;
   if (index > term.end_index) {
-    term = {.first_index = index, .has_term_start = std::holds_alternative<TermStartRecord>(entry.record)};
+    term = {.first_index = index,
+            .has_term_start = std::holds_alternative<TermStartRecord>(entry.record) ||
+                              std::holds_alternative<GenerationRecord>(entry.record)};
   }
   term.end_index = index + 1;
 

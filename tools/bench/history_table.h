@@ -87,6 +87,8 @@ class HistoryChecker {
                  ViolationLog& violations);
 
   void check_bundle(const Bundle& bundle);
+  /// The viewer's bundle was trimmed for it alone, so its block is not compared either.
+  void skip_bundle() { block_digest_.reset(); }
   void check_end(BundleIndex end_index);
 
  private:

@@ -15,34 +15,45 @@ OutputVerifier::OutputVerifier(Recorder& recorder, ChannelLedger& ledger, const 
       tracks_(recorder, meter_, channel, language_index) {}
 
 size_t OutputVerifier::add_incarnation(ChannelId incarnation) {
-  const std::string& subject = meter_.get_subject();
-  ViolationLog& violations = recorder_.measurements.violations;
-  const auto make_history_checker = [&](uint32_t language_index) {
-    return HistoryChecker(recorder_.histories, {channel_.get_index(), language_index, incarnation}, channel_,
-                          subject, violations);
-  };
-  incarnations_.push_back({StreamChecker(subject, violations),
-                           SourceChecker(channel_, language_index_, subject, violations),
-                           make_history_checker(language_index_), make_history_checker(all_languages)});
+  incarnations_.push_back(
+      {incarnation, StreamChecker(meter_.get_subject(), recorder_.measurements.violations)});
+  enter_generation(incarnations_.back(), {incarnation, 0});
   incarnations_.back().stream.handle_accepted({incarnation, 0});
   return incarnations_.size() - 1;
 }
 
+void OutputVerifier::enter_generation(Incarnation& incarnation, const Cursor& cursor) {
+  const std::string& subject = meter_.get_subject();
+  ViolationLog& violations = recorder_.measurements.violations;
+  incarnation.source.emplace(channel_, language_index_, subject, violations);
+  incarnation.output_history.emplace(recorder_.histories,
+                                     HistoryKey{channel_.get_index(), language_index_, cursor.incarnation},
+                                     channel_, subject, violations);
+  incarnation.channel_history.emplace(recorder_.histories,
+                                      HistoryKey{channel_.get_index(), all_languages, cursor.incarnation},
+                                      channel_, subject, violations);
+}
+
 void OutputVerifier::handle_accepted(size_t incarnation_index, const Cursor& cursor,
                                      const std::string& address) {
-  incarnations_[incarnation_index].stream.handle_accepted(cursor);
+  Incarnation& incarnation = incarnations_[incarnation_index];
+  if (cursor.incarnation != incarnation.stream.get_cursor().incarnation)
+    enter_generation(incarnation, cursor);
+  incarnation.stream.handle_accepted(cursor);
   if (is_newest(incarnation_index)) meter_.handle_accepted(address);
 }
 
 void OutputVerifier::handle_bundle(size_t incarnation_index, const Bundle& bundle, Duration now) {
   Incarnation& incarnation = incarnations_[incarnation_index];
+  const bool is_spliced = incarnation.stream.is_splicing();
   raise_maximum(recorder_.measurements.skew, incarnation.stream.check_bundle(bundle));
-  incarnation.output_history.check_bundle(bundle);
-  incarnation.channel_history.check_bundle(bundle);
-  if (!incarnation.source.check_bundle(bundle)) return;
+  for (HistoryChecker* history : {&*incarnation.output_history, &*incarnation.channel_history})
+    is_spliced ? history->skip_bundle() : history->check_bundle(bundle);
+  if (!(is_spliced ? incarnation.source->check_units(bundle) : incarnation.source->check_bundle(bundle)))
+    return;
   ledger_.record_delivery(language_index_, bundle);
   if (is_newest(incarnation_index)) {
-    if (language_index_ == 0) sample_delivery(incarnation.stream.get_cursor().incarnation, bundle, now);
+    if (language_index_ == 0) sample_delivery(incarnation.channel, bundle, now);
     tracks_.handle_bundle(bundle, meter_.handle_bundle(bundle, now), now);
   } else {
     tracks_.count_units(bundle, now);
@@ -64,27 +75,11 @@ void OutputVerifier::handle_error(size_t incarnation_index, const Error& cause, 
   if (is_newest(incarnation_index)) meter_.handle_error(cause, is_final);
 }
 
-void OutputVerifier::expect_salvage(size_t incarnation_index) {
-  incarnations_[incarnation_index].has_salvage = true;
-  if (recorder_.cluster.may_lose_majority()) return;
-  recorder_.measurements.violations.add(
-      Violation::premature_end, meter_.get_subject(),
-      "incarnation={} ends with a salvage, although each merger failure could be repaired before the next",
-      to_integer(incarnations_[incarnation_index].stream.get_cursor().incarnation));
-}
-
-void OutputVerifier::handle_salvage(const Bundle& bundle) {
-  SourceChecker source(channel_, language_index_, meter_.get_subject(), recorder_.measurements.violations);
-  if (source.check_bundle(bundle)) ledger_.record_salvage(language_index_, bundle);
-}
-
 void OutputVerifier::handle_end(size_t incarnation_index) {
   Incarnation& incarnation = incarnations_[incarnation_index];
-  // Each viewer stops where the lost replicas left it.
-  if (incarnation.has_salvage) return;
   const BundleIndex end_index = incarnation.stream.get_cursor().next_bundle;
-  incarnation.output_history.check_end(end_index);
-  incarnation.channel_history.check_end(end_index);
+  incarnation.output_history->check_end(end_index);
+  incarnation.channel_history->check_end(end_index);
 }
 
 void OutputVerifier::handle_fault(const std::shared_ptr<const FaultNotice>& notice) {

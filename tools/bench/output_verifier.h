@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "bench/channel_ledger.h"
 #include "bench/source_checker.h"
 #include "bench/track_monitor.h"
@@ -7,7 +9,7 @@
 namespace tracksplit::bench {
 
 /// All checks and measurements of one output's verifying viewer. It reads each incarnation from its first
-/// bundle to its end; only the newest one counts as the live stream.
+/// bundle to its end, through all takeovers; only the newest one counts as the live stream.
 class OutputVerifier {
  public:
   OutputVerifier(Recorder& recorder, ChannelLedger& ledger, const ChannelModel& channel,
@@ -19,24 +21,28 @@ class OutputVerifier {
   void handle_bundle(size_t incarnation_index, const Bundle& bundle, Duration now);
   void handle_error(size_t incarnation_index, const Error& cause, bool is_final);
   void handle_suspension(size_t incarnation_index, bool is_suspended, Duration now) {
+    incarnations_[incarnation_index].stream.allow_omission();
     if (is_newest(incarnation_index)) meter_.handle_suspension(is_suspended, now);
   }
-  /// The output of the incarnation stops early.
-  void expect_salvage(size_t incarnation_index);
-  void handle_salvage(const Bundle& bundle);
+  void handle_loss(size_t incarnation_index) {
+    incarnations_[incarnation_index].stream.allow_omission();
+    ledger_.record_loss(language_index_);
+  }
   void handle_end(size_t incarnation_index);
   void handle_fault(const std::shared_ptr<const FaultNotice>& notice);
   void close(Duration now);
 
  private:
   struct Incarnation {
+    ChannelId channel = ChannelId::none;
     StreamChecker stream;
-    SourceChecker source;
-    HistoryChecker output_history;
-    HistoryChecker channel_history;
-    bool has_salvage = false;
+    /// These three start anew with each lossy takeover.
+    std::optional<SourceChecker> source;
+    std::optional<HistoryChecker> output_history;
+    std::optional<HistoryChecker> channel_history;
   };
 
+  void enter_generation(Incarnation& incarnation, const Cursor& cursor);
   void sample_delivery(ChannelId incarnation, const Bundle& bundle, Duration now);
   bool is_newest(size_t incarnation_index) const { return incarnation_index + 1 == incarnations_.size(); }
 
@@ -46,7 +52,7 @@ class OutputVerifier {
   uint32_t language_index_;
   ViewerMeter meter_;
   TrackMonitor tracks_;
-  std::vector<Incarnation> incarnations_;
+  std::deque<Incarnation> incarnations_;
 };
 
 }  // namespace tracksplit::bench

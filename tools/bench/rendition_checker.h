@@ -23,7 +23,7 @@ class RenditionChecker {
       stream_.reset_decoder();
     }
     ++counts_.bundle_counts[std::min(rendition, max_rendition_count)];
-    source_.check_bundle(bundle, rendition);
+    stream_.is_splicing() ? source_.check_units(bundle, rendition) : source_.check_bundle(bundle, rendition);
   }
 
   void handle_skip(const BundlesSkipped& skipped) {

@@ -6,8 +6,13 @@
 namespace tracksplit::bench {
 
 bool SourceChecker::check_bundle(const Bundle& bundle, RenditionIndex rendition) {
+  if (rendition != audio_only_rendition) check_pairing(bundle);
+  return check_units(bundle, rendition);
+}
+
+bool SourceChecker::check_units(const Bundle& bundle, RenditionIndex rendition) {
   bool is_known = true;
-  const auto check_units = [&](const std::vector<OutputUnit>& units, Source source, Stage stage) {
+  const auto check_track = [&](const std::vector<OutputUnit>& units, Source source, Stage stage) {
     for (const OutputUnit& output : units) {
       if (check_identity(output.unit, source)) {
         check_content(output, stage, rendition);
@@ -16,10 +21,9 @@ bool SourceChecker::check_bundle(const Bundle& bundle, RenditionIndex rendition)
       }
     }
   };
-  check_units(bundle.video.frames, Source::video, Stage::video);
-  check_units(bundle.audio.packets, Source::audio, Stage::translate);
-  check_units(bundle.audio.captions, Source::audio, Stage::captions);
-  if (rendition != audio_only_rendition) check_pairing(bundle);
+  check_track(bundle.video.frames, Source::video, Stage::video);
+  check_track(bundle.audio.packets, Source::audio, Stage::translate);
+  check_track(bundle.audio.captions, Source::audio, Stage::captions);
   return is_known;
 }
 

@@ -19,6 +19,8 @@ class SourceChecker {
 
   /// Returns false if the bundle has a unit that the source never sent.
   bool check_bundle(const Bundle& bundle, RenditionIndex rendition = best_rendition);
+  /// The same for a bundle that a splice may have trimmed, and whose pairing is therefore not checked.
+  bool check_units(const Bundle& bundle, RenditionIndex rendition = best_rendition);
 
  private:
   /// The epochs of a unit's first and second stage.

@@ -5,14 +5,17 @@
 namespace tracksplit::bench {
 
 void StreamChecker::handle_accepted(const Cursor& cursor) {
-  if (cursor.incarnation == cursor_.incarnation) return;
+  const bool is_new_incarnation = cursor.incarnation != cursor_.incarnation;
+  has_takeover_ = has_takeover_ || (is_new_incarnation && cursor_.incarnation != ChannelId::none);
+  if (!is_new_incarnation && !has_takeover_) return;
   if (cursor.incarnation < cursor_.incarnation) {
     violations_.add(Violation::stale_epoch, subject_, "incarnation={} follows incarnation={}",
                     to_integer(cursor.incarnation), to_integer(cursor_.incarnation));
   }
   cursor_ = cursor;
-  reference_.reset();
-  for (TrackState* track : {&video_, &audio_, &captions_}) track->last_epochs = {};
+  if (is_new_incarnation) reference_.reset();
+  for (TrackState* track : {&video_, &audio_, &captions_})
+    track->is_spliced = track->last_timestamp.has_value();
 }
 
 std::optional<Duration> StreamChecker::check_bundle(const Bundle& bundle) {
@@ -56,6 +59,13 @@ void StreamChecker::check_unit(const OutputUnit& output, std::string_view kind, 
         unit.timestamp.time_since_epoch().count(), state.last_timestamp->time_since_epoch().count());
   }
   state.last_timestamp = unit.timestamp;
+  const uint64_t next_sequence =
+      std::exchange(state.next_sequence, unit.sequence + 1).value_or(unit.sequence);
+  if (std::exchange(state.is_spliced, false) && unit.sequence > next_sequence) {
+    violations_.add_many(Violation::missing_unit, unit.sequence - next_sequence, subject_,
+                         "{} sequence={}..{} were skipped after a takeover", kind, next_sequence,
+                         unit.sequence - 1);
+  }
 
   bool has_raw_stage = output.epochs.empty();
   for (size_t depth = 0; depth < output.epochs.size(); ++depth) {

@@ -11,14 +11,15 @@ inline Epoch get_stage_epoch(const OutputUnit& unit, size_t depth) {
 }
 
 /// Checks what any viewer can check without the source: continuity, order, skew, checksums, epoch order and
-/// decodability. It follows one viewer across reconnects and incarnations.
+/// decodability. It follows one viewer across reconnects and takeovers.
 class StreamChecker {
  public:
   /// `subject` names the viewer in violations.
   StreamChecker(std::string subject, ViolationLog& violations)
       : subject_(std::move(subject)), violations_(violations) {}
 
-  /// Starts a stream or an incarnation at `cursor`. A reconnect within an incarnation changes nothing.
+  /// Starts a stream at `cursor`. Another incarnation is the generation of a lossy takeover, in which each
+  /// track must continue with its next unit.
   void handle_accepted(const Cursor& cursor);
   /// Returns the largest distance between the bundle's frame and its packets, if it has both.
   std::optional<Duration> check_bundle(const Bundle& bundle);
@@ -28,7 +29,14 @@ class StreamChecker {
   void skip_bundles(uint64_t bundle_count) {
     cursor_.next_bundle += bundle_count;
     reset_decoder();
+    allow_omission();
   }
+  /// The viewer has been told that the current splice, if any, lacks units.
+  void allow_omission() {
+    for (TrackState* track : {&video_, &audio_, &captions_}) track->next_sequence.reset();
+  }
+  /// Whether the next bundle may be trimmed for this viewer alone.
+  bool is_splicing() const { return video_.is_spliced || audio_.is_spliced || captions_.is_spliced; }
 
   const Cursor& get_cursor() const { return cursor_; }
 
@@ -36,6 +44,9 @@ class StreamChecker {
   struct TrackState {
     std::optional<SourceTime> last_timestamp;
     std::array<Epoch, max_stage_depth> last_epochs{};
+    std::optional<uint64_t> next_sequence;
+    /// The track has had no unit since an acceptance after a lossy takeover.
+    bool is_spliced = false;
   };
   struct ReferenceFrame {
     uint64_t sequence = 0;
@@ -49,6 +60,7 @@ class StreamChecker {
   std::string subject_;
   ViolationLog& violations_;
   Cursor cursor_;
+  bool has_takeover_ = false;
   TrackState video_;
   TrackState audio_;
   TrackState captions_;

@@ -85,7 +85,7 @@ bool TrackMonitor::advance_recovery(PendingRecovery& recovery, const Bundle& bun
 }
 
 void TrackMonitor::record_recovery(const PendingRecovery& recovery, Duration now) {
-  // A delayed output shows the successor's results only after its delay.
+  // A delayed output shows the next lease's results only after its delay.
   const Duration start = std::min(recovery.notice->time + channel_.get_sentence_delay(language_index_),
                                   std::max(now, recovery.notice->time));
   raise_maximum(recorder_.measurements.faults[recovery.notice->fault_index].recovery,

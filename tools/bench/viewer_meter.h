@@ -23,7 +23,7 @@ class ViewerMeter {
   std::optional<Duration> handle_bundle(const Bundle& bundle, Duration now);
   /// The notice must come within the limit for a gap, and that limit starts again when the suspension ends.
   void handle_suspension(bool is_suspended, Duration now);
-  /// A viewer that follows the channel across incarnations got WatchEnded.
+  /// A viewer that is not pinned got WatchEnded.
   void handle_stream_end(Duration now);
   void handle_fault(const FaultNotice& notice);
   /// The viewer leaves; a silence that is still open counts until now.

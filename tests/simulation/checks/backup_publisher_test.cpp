@@ -1,4 +1,3 @@
-#include "known_issues/expected_failure.h"
 #include "simulation/checks/scripted_run.h"
 #include "simulation/checks/sequence_recorder.h"
 
@@ -9,9 +8,6 @@ namespace {
 /// through the group of pictures.
 class BackupPublisherTest : public ScriptedRunTest, public testing::WithParamInterface<int> {
  protected:
-  /// The units of 100 ms, which covers a commit.
-  static constexpr uint64_t max_in_flight_count = 8;
-
   /// Returns the leader and a follower.
   std::vector<SimulatedNode*> start_channel(size_t merger_count) {
     plan.cluster.node_counts[Role::merger] = merger_count;
@@ -22,8 +18,6 @@ class BackupPublisherTest : public ScriptedRunTest, public testing::WithParamInt
     mergers.pop_back();
     return mergers;
   }
-
-  uint64_t count_unknown_units() { return get_workload().get_outcome_count(UnitOutcome::unknown); }
 
   /// The publisher reconnects while one replica lags, and then the other two fail. Returns the number of
   /// units that a live viewer lacks.
@@ -40,7 +34,7 @@ class BackupPublisherTest : public ScriptedRunTest, public testing::WithParamInt
     for (SimulatedNode* merger : mergers) SimulatedCluster::kill_node(*merger);
     run_for(4s);
     expect_live_viewer(2s);
-    expect_successor_without_rejection();
+    expect_takeover_without_rejection();
     const uint64_t missing_count = recorder.count_missing_units();
     get_network().heal_partitions();
     for (SimulatedNode* merger : mergers) get_cluster().start_node(*merger);
@@ -48,38 +42,35 @@ class BackupPublisherTest : public ScriptedRunTest, public testing::WithParamInt
     return missing_count;
   }
 
-  void expect_successor_without_rejection() {
-    EXPECT_EQ(get_workload().get_incarnation_count(), 2);
+  void expect_takeover_without_rejection() {
+    expect_takeovers(1);
     EXPECT_EQ(get_workload().get_outcome_count(UnitOutcome::rejected), 0);
   }
 };
 INSTANTIATE_TEST_SUITE_P(DelayMs, BackupPublisherTest, testing::Values(0, 300, 600, 900));
 
-TEST_P(BackupPublisherTest, UnitsThatNoMergerReceivedContinueInTheSuccessor) {
+TEST_P(BackupPublisherTest, UnitsThatNoMergerReceivedContinueAfterTheTakeover) {
   const auto mergers = start_channel(5);
   for (SimulatedNode* merger : mergers) SimulatedCluster::kill_node(*merger);
   run_for(4s);
   expect_live_viewer(2s);
-  expect_successor_without_rejection();
-  EXPECT_LE(count_unknown_units(), max_in_flight_count);
+  expect_takeover_without_rejection();
   for (SimulatedNode* merger : mergers) get_cluster().start_node(*merger);
   finish_run();
 }
 
-TEST_P(BackupPublisherTest, UnitsOfALongOutageContinueInTheSuccessor) {
+TEST_P(BackupPublisherTest, UnitsOfALongOutageContinueAfterTheTakeover) {
   const auto mergers = start_channel(3);
   for (SimulatedNode* merger : mergers) SimulatedCluster::kill_node(*merger);
   run_for(10s);
   erase_disks(mergers);
   run_for(15s);
-  expect_successor_without_rejection();
-  EXPECT_LE(count_unknown_units(), max_in_flight_count);
+  expect_takeover_without_rejection();
   finish_run();
 }
 
-// The paused leader logs what it was sent when it wakes up, so those units must not continue in the
-// successor. Live viewers get them in the salvage.
-TEST_P(BackupPublisherTest, OnlyUnitsThatWereSentToASilentLeaderHaveAnUnknownOutcome) {
+// The paused leader logs what it was sent when it wakes up.
+TEST_P(BackupPublisherTest, UnitsThatWereSentToASilentLeaderAreOutputOnce) {
   const auto mergers = start_channel(5);
   const SequenceRecorder recorder(get_workload().get_viewer_host(),
                                   get_cluster().list_client_addresses(Role::edge), "news");
@@ -87,9 +78,7 @@ TEST_P(BackupPublisherTest, OnlyUnitsThatWereSentToASilentLeaderHaveAnUnknownOut
   for (SimulatedNode* merger : mergers) merger->host.pause();
   run_for(4s);
   expect_live_viewer(2s);
-  expect_successor_without_rejection();
-  EXPECT_LE(count_unknown_units(), 2 * max_in_flight_count);
-  EXPECT_GT(count_unknown_units(), 0);
+  expect_takeover_without_rejection();
   recorder.expect_consecutive_units();
   for (SimulatedNode* merger : mergers) merger->host.resume();
   finish_run();
@@ -105,22 +94,22 @@ TEST_P(BackupPublisherTest, LiveViewerGetsEveryUnitIfTheRemainingReplicaLags) {
   for (SimulatedNode* merger : mergers) SimulatedCluster::kill_node(*merger);
   run_for(4s);
   expect_live_viewer(2s);
-  expect_successor_without_rejection();
+  expect_takeover_without_rejection();
   recorder.expect_consecutive_units();
   get_network().heal_partitions();
   for (SimulatedNode* merger : mergers) get_cluster().start_node(*merger);
   finish_run();
 }
 
-TEST_P(BackupPublisherTest, CarriedUnitsSurviveAReconnectToTheSameIngest) {
+TEST_P(BackupPublisherTest, ReplayedUnitsSurviveAReconnectToTheSameIngest) {
   EXPECT_EQ(run_reconnect_during_lag(1), 0);
 }
 
-TEST_P(BackupPublisherTest, CarriedUnitsSurviveAReconnectToAnotherIngest) {
+TEST_P(BackupPublisherTest, ReplayedUnitsSurviveAReconnectToAnotherIngest) {
   EXPECT_EQ(run_reconnect_during_lag(2), 0);
 }
 
-TEST_P(BackupPublisherTest, CarriedUnitsKeepThePlayoutDelay) {
+TEST_P(BackupPublisherTest, ReplayedUnitsKeepThePlayoutDelay) {
   plan.workloads.front().request.playout_delay = 3s;
   const auto mergers = start_channel(5);
   const SequenceRecorder recorder(get_workload().get_viewer_host(),
@@ -145,12 +134,11 @@ TEST_P(BackupPublisherTest, LiveViewerGetsEveryUnitIfNoReplicaRemains) {
   const std::vector<SimulatedNode*> mergers = list_replicas();
   for (SimulatedNode* merger : mergers) SimulatedCluster::kill_node(*merger);
   run_for(4s);
-  expect_successor_without_rejection();
-  const uint64_t missing_count = recorder.count_missing_units();
-  ASSERT_LE(missing_count, 4 * max_in_flight_count);
+  expect_takeover_without_rejection();
+  expect_live_viewer(2s);
+  recorder.expect_consecutive_units();
   for (SimulatedNode* merger : mergers) get_cluster().start_node(*merger);
   finish_run();
-  EXPECT_KNOWN_ISSUE(missing_count > 0) << "the live viewer lacks unit_count=" << missing_count;
 }
 
 }  // namespace

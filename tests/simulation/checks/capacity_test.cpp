@@ -53,7 +53,7 @@ TEST_F(CapacityTest, ChannelContinuesWhenAllDisksHoldLessThanItsRetention) {
   set_disk_capacity(list_replicas().front()->data.disk.get_used_size());
   run_for(90s);
   expect_live_viewer(1s);
-  EXPECT_EQ(get_workload().get_incarnation_count(), 1);
+  expect_takeovers(0);
 }
 
 TEST_F(CapacityTest, ReservationFollowsAPublisherThatSendsTenTimesItsDeclaredRates) {

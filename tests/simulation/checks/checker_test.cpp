@@ -14,6 +14,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 constexpr ChannelId channel{1};
+constexpr ChannelId generation{2};
 constexpr NodeId first_node{1};
 constexpr NodeId second_node{2};
 
@@ -59,13 +60,25 @@ class CheckerTest : public testing::Test {
       log.record_synced_entry(node, channel, last_index, {Term{1}, record});
   }
   /// Shows the bundles to a new viewer, and returns the kinds of all violations so far.
-  std::set<std::string> watch() {
-    ViewerHistory viewer{.incarnation = channel};
+  std::set<std::string> watch(ChannelId incarnation = channel, bool is_recording = true) {
+    ViewerHistory viewer{
+        .is_recording = is_recording, .incarnation = incarnation, .announced_losses = announced_losses};
     for (const Bundle& bundle : bundles) checker.record_bundle(viewer, bundle);
-    checker.check_output_completeness(0);
+    checker.check_completeness(viewer, true);
     std::set<std::string> kinds;
     for (const Violation& violation : violations.get_all()) kinds.insert(violation.kind);
     return kinds;
+  }
+  /// A lossy takeover starts `generation`, which shares the first `bundle_count` bundles.
+  void cut_log(BundleIndex bundle_count) {
+    log.record_takeover(channel, make_first_term(1), Term{1}, {.cut = {generation, {bundle_count}}});
+  }
+  /// Removes the second packet from the output, and names it in a LossRecord.
+  LostRange lose_packet(const std::optional<std::string>& holder) {
+    const LostRange range{Source::audio, SourceTime(50ms), SourceTime(100ms)};
+    checker.record_loss(channel, range, [&](UnitKey) { return holder; });
+    bundles[1].audio = {};
+    return range;
   }
 
   const ChannelConfig config =
@@ -76,6 +89,7 @@ class CheckerTest : public testing::Test {
   ChannelChecker checker{config, log, violations};
   LogIndex last_index{};
   std::vector<Bundle> bundles;
+  std::vector<LostRange> announced_losses;
 };
 
 TEST_F(CheckerTest, AcceptsTheCorrectHistory) { EXPECT_THAT(watch(), IsEmpty()); }
@@ -85,13 +99,33 @@ TEST_F(CheckerTest, ReportsAMissingUnit) {
   EXPECT_THAT(watch(), ElementsAre("missing_unit"));
 }
 
-TEST_F(CheckerTest, ReportsAMissingUnitUnlessAllItsDisksAreLost) {
+TEST_F(CheckerTest, ReportsAMissingUnitEvenIfAllItsDisksAreLost) {
   const EntryId surviving_end{Term{1}, last_index};
   publish_unit(Source::video, 3);
   log.record_disk_loss(channel, surviving_end);
-  ASSERT_THAT(watch(), IsEmpty());
-  publish_unit(Source::video, 4);
   EXPECT_THAT(watch(), ElementsAre("missing_unit"));
+}
+
+TEST_F(CheckerTest, ReportsACaptionThatALiveViewerSkips) {
+  bundles[1].audio.captions.clear();
+  EXPECT_THAT(watch(channel, false), ElementsAre("skipped_unit"));
+}
+
+TEST_F(CheckerTest, AllowsOnlyTheUnitsOfAnAnnouncedLossToBeMissing) {
+  announced_losses = {lose_packet(std::nullopt)};
+  ASSERT_THAT(watch(), IsEmpty());
+  publish_unit(Source::audio, 3);
+  EXPECT_THAT(watch(), ElementsAre("missing_unit"));
+}
+
+TEST_F(CheckerTest, ReportsALossThatTheViewerIsNotTold) {
+  lose_packet(std::nullopt);
+  EXPECT_THAT(watch(), ElementsAre("unannounced_loss"));
+}
+
+TEST_F(CheckerTest, ReportsTheLossOfAUnitThatAReachableNodeHolds) {
+  announced_losses = {lose_packet("ingest0")};
+  EXPECT_THAT(watch(), ElementsAre("needless_loss"));
 }
 
 TEST_F(CheckerTest, AllowsNothingIfASurvivingDiskHasTheWholeLog) {
@@ -174,9 +208,22 @@ TEST_F(CheckerTest, ReportsTwoVersionsOfABundleAfterTwoErasedDisks) {
   EXPECT_THAT(watch(), ElementsAre("divergent_history"));
 }
 
-TEST_F(CheckerTest, ReportsASalvageThatIsNotMarked) {
-  bundles[2].index = first_salvage_bundle;
-  EXPECT_THAT(watch(), ElementsAre("missing_unit", "wrong_content"));
+TEST_F(CheckerTest, AllowsTwoVersionsOnlyBeyondTheSharedLength) {
+  ASSERT_THAT(watch(), IsEmpty());
+  cut_log(2);
+  bundles[2].audio.packets[0].fallback_reason = FallbackReason::no_processor;
+  ASSERT_THAT(watch(generation), IsEmpty());
+  bundles[1].audio.packets[0].fallback_reason = FallbackReason::no_processor;
+  EXPECT_THAT(watch(generation), ElementsAre("divergent_history"));
+}
+
+TEST_F(CheckerTest, ReportsASpliceThatRepeatsAUnitOrLacksTheReferences) {
+  cut_log(1);
+  ViewerHistory viewer{.incarnation = channel};
+  for (const size_t index : {0, 1}) checker.record_bundle(viewer, bundles[index]);
+  checker.record_acceptance(viewer, generation);
+  checker.record_bundle(viewer, bundles[1]);
+  EXPECT_THAT(watch(), ElementsAre("duplicate_unit", "timestamp_regression", "undecodable_frame"));
 }
 
 TEST_F(CheckerTest, ReportsTwoLogsInOneTerm) {

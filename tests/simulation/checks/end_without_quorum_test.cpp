@@ -14,7 +14,7 @@ class EndWithoutQuorumTest : public ScriptedRunTest {
     run_for(100ms);
     get_workload().end_stream();
     run_for(200ms);
-    // As the last copy, it then reports the uncommitted end.
+    // It restarts with the uncommitted end.
     SimulatedCluster::kill_node(*replicas[0]);
     get_cluster().start_node(*replicas[0]);
     run_for(6s);

@@ -26,7 +26,8 @@ class EnforcedDelayTest : public ScriptedRunTest {
 
   void send_burst_after_pause(Duration pause_duration = 3s, Duration run_duration = 1s) {
     // 30 bundles per second, and a margin for those that have no frame.
-    burst_bundle = get_live_viewer().end_bundles.begin()->second + 30 * (playout_delay / 1s) + 15;
+    burst_bundle =
+        get_live_viewer().viewer->get_cursor().value().next_bundle + 30 * (playout_delay / 1s) + 15;
     get_workload().get_publisher_host().pause();
     run_for(pause_duration);
     get_workload().get_publisher_host().resume();

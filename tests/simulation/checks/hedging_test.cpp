@@ -42,7 +42,7 @@ class HedgingTest : public ScriptedRunTest {
                        std::ranges::max(get_workload().get_viewers() |
                                         std::views::transform(&ChannelWorkload::ViewerRecord::longest_gap)) /
                        1ms));
-    EXPECT_EQ(get_workload().get_incarnation_count(), 1);
+    expect_takeovers(0);
     finish_run();
   }
 

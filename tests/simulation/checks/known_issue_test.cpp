@@ -1,44 +1,12 @@
 // Expected failures; see tests/known_issues/README.md.
 
-#include <gmock/gmock.h>
-
 #include "adapters/stage/synthetic_work.h"
 #include "known_issues/expected_failure.h"
-#include "protocol/peer/stream_messages.h"
 #include "roles/coordinator/pipelines/builtin_pipelines.h"
-#include "simulation/checks/unit_loss_fixture.h"
+#include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {
 namespace {
-
-using testing::IsEmpty;
-
-using KnownLossTest = UnitLossTest;
-
-TEST_F(KnownLossTest, ViewerThatResumesBeyondTheFramesOfAShorterLogGetsTheLastAudio) {
-  plan.workloads.front().source.send_lag.video = 300ms;
-  ASSERT_NO_FATAL_FAILURE(resume_in_salvage_of_shorter_log(6));
-  const bool has_only_audio =
-      std::ranges::count(skipped_units, Source::video, &UnitSet::value_type::first) == 0;
-  // At most the packets of the lag.
-  EXPECT_KNOWN_ISSUE(!skipped_units.empty() && has_only_audio && skipped_units.size() <= 16)
-      << "the viewer has skipped packet_count=" << skipped_units.size() << " packets";
-  EXPECT_THAT(skipped_units, IsEmpty());
-}
-
-TEST_F(KnownLossTest, SpareCopiesALogBeforeItsLastHolderIsErased) {
-  ASSERT_NO_FATAL_FAILURE(start_channel());
-  ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
-  for (const size_t index : {1, 2}) SimulatedCluster::kill_node(*replicas[index]);
-  run_for(800ms);
-  erase_disks({replicas[0], replicas[1]});
-  UnitSet missing_units = acknowledged_units;
-  for (const SimulatedNode* merger : get_cluster().list_nodes(Role::merger))
-    missing_units = subtract_units(missing_units, list_stored_units(*merger));
-  EXPECT_KNOWN_ISSUE(missing_units == exposed_units)
-      << "no disk has missing_count=" << missing_units.size() << " units";
-  EXPECT_THAT(missing_units, IsEmpty());
-}
 
 using KnownStallTest = ScriptedRunTest;
 

@@ -18,12 +18,10 @@ class LastingPartitionTest : public ScriptedRunTest, public testing::WithParamIn
     }
   }
 
-  void expect_continuous_output(size_t incarnation_count = 1) {
+  void expect_continuous_output(size_t takeover_count = 0) {
     run_for(10s);
     expect_live_viewer(2s);
-    EXPECT_EQ(get_workload().get_incarnation_count(), incarnation_count);
-    // The remaining units of an earlier incarnation need its quorum.
-    if (incarnation_count > 1) get_network().heal_partitions();
+    expect_takeovers(takeover_count);
     finish_run();
   }
 
@@ -153,12 +151,12 @@ TEST_P(LastingPartitionTest, ALeaderWithoutIngestsHandsOverToAMemberThatLacksOnl
   expect_fallback_without_spare(Role::ingest, Role::edge);
 }
 
-TEST_P(LastingPartitionTest, TheSuccessorAvoidsTheMergerThatIsCutOff) {
+TEST_P(LastingPartitionTest, TheTakeoverAvoidsTheMergerThatIsCutOff) {
   start_run();
   const std::vector<SimulatedNode*> replicas = list_replicas();
   cut_off(*replicas[0], Role::merger);
   SimulatedCluster::kill_node(*replicas[1]);
-  expect_continuous_output(2);
+  expect_continuous_output(1);
 }
 
 TEST_P(LastingPartitionTest, FollowersThatCannotReachEachOtherAreNoQuorum) {
@@ -167,10 +165,10 @@ TEST_P(LastingPartitionTest, FollowersThatCannotReachEachOtherAreNoQuorum) {
   get_network().partition(replicas[1]->host, replicas[2]->host);
   run_for(5s);
   SimulatedCluster::kill_node(*replicas[0]);
-  expect_continuous_output(2);
+  expect_continuous_output(1);
 }
 
-TEST_P(LastingPartitionTest, NoSuccessorStartsWhileNoTwoMergersReachEachOther) {
+TEST_P(LastingPartitionTest, NoTakeoverStartsWhileNoTwoMergersReachEachOther) {
   plan.cluster.node_counts[Role::merger] = 3;
   plan.forbids_stalls = false;
   start_run();
@@ -179,7 +177,7 @@ TEST_P(LastingPartitionTest, NoSuccessorStartsWhileNoTwoMergersReachEachOther) {
   get_network().heal_partitions();
   run_for(10s);
   expect_live_viewer(7s);
-  EXPECT_EQ(get_workload().get_incarnation_count(), 1);
+  expect_takeovers(0);
   finish_run();
 }
 
@@ -214,10 +212,8 @@ TEST_P(LastingPartitionTest, ChannelsStartOnThreeMergersWithOneBrokenLink) {
   get_network().partition(replicas[0]->host, replicas[1]->host);
   expect_late_channels();
   const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
-  for (const auto& [id, channel] : directory.get_channels()) {
+  for (const auto& [id, channel] : directory.get_channels())
     EXPECT_EQ(channel.replicas.size(), replication_factor) << channel.name;
-    EXPECT_FALSE(channel.has_two_voters) << channel.name;
-  }
 }
 
 TEST_P(LastingPartitionTest, ChannelsStartWhileAMergerReachesNoVideoProcessor) {

@@ -159,8 +159,8 @@ TEST_F(ParameterChangeTest, ChangeAtAnyMomentOfALostQuorumIsKeptIfItIsConfirmed)
     const bool is_confirmed = set_parameters("video", R"({"jitter_us": 77})").outcome == AdminOutcome::ok;
     confirmed_count += is_confirmed ? 1 : 0;
     run_for(4s);
-    ASSERT_EQ(get_workload().get_incarnation_count(), 2);
-    // The last offer may be the old leader's, so the directory tells what the successor runs.
+    expect_takeovers(1);
+    // The last offer may be the old leader's, so the directory tells what the new generation runs.
     const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
     const StageConfig& stage =
         directory.find_channel_by_name("news")->config.value().tracks[video_track].stage;
@@ -177,7 +177,7 @@ TEST_F(ParameterChangeTest, SurvivesALostQuorum) {
   const std::vector<SimulatedNode*> replicas = list_replicas();
   for (SimulatedNode* merger : {replicas[0], replicas[1]}) merger->host.pause();
   run_for(3s);
-  EXPECT_EQ(get_workload().get_incarnation_count(), 2);
+  expect_takeovers(1);
   EXPECT_THAT(offered_parameters["video"], HasSubstr(R"("jitter_us":77)"));
   for (SimulatedNode* merger : {replicas[0], replicas[1]}) merger->host.resume();
   finish_run();

@@ -40,15 +40,10 @@ class PlayoutDelayTest : public ScriptedRunTest, public testing::WithParamInterf
     for (SimulatedNode* merger : majority) merger->host.resume();
   }
 
-  /// The live viewer has read each incarnation as far as its pinned viewer.
-  void expect_complete_timeline(size_t incarnation_count) {
+  void expect_complete_timeline(size_t takeover_count) {
     finish_run();
-    std::map<ChannelId, BundleIndex> end_bundles;
-    for (const auto& viewer : get_workload().get_viewers()) {
-      if (viewer.is_pinned) end_bundles.insert(viewer.end_bundles.begin(), viewer.end_bundles.end());
-    }
-    EXPECT_EQ(end_bundles.size(), incarnation_count);
-    EXPECT_EQ(get_live_viewer().end_bundles, end_bundles);
+    expect_takeovers(takeover_count);
+    EXPECT_EQ(get_workload().count_lost_units(), 0);
   }
 
   const Duration delay = GetParam() * 1s;
@@ -105,6 +100,14 @@ TEST_P(PlayoutDelayTest, DelayHidesALeaderFailover) {
   run_for(delay + 4s);
   expect_live_viewer(200ms);
   finish_run();
+}
+
+TEST_P(PlayoutDelayTest, DelayHidesALostQuorum) {
+  start_broadcast();
+  interrupt_quorum();
+  run_for(delay + 4s);
+  expect_live_viewer(200ms);
+  expect_complete_timeline(1);
 }
 
 TEST_P(PlayoutDelayTest, BroadcastWithoutVideoHasTheDelay) {
@@ -173,7 +176,7 @@ TEST_P(PlayoutDelayTest, RestartedMergersLearnTheArrivalsFromASurvivor) {
   EXPECT_LT(get_live_viewer().longest_gap / 1ms, 1000);
 }
 
-TEST_P(PlayoutDelayTest, SpareLearnsTheArrivalsFromTheLastCopy) {
+TEST_P(PlayoutDelayTest, SpareLearnsTheArrivalsFromTheSurvivor) {
   start_broadcast();
   const std::vector<SimulatedNode*> replicas = list_replicas();
   get_workload().end_stream();
@@ -228,7 +231,7 @@ TEST_P(PlayoutDelayTest, ElectionDoesNotRestartTheDelayOfReleasedBundles) {
   finish_run();
 }
 
-TEST_P(PlayoutDelayTest, RestartedLastCopyHoldsItsBundlesAndItsSalvage) {
+TEST_P(PlayoutDelayTest, RestartedSurvivorHoldsItsBundles) {
   start_broadcast();
   const std::vector<SimulatedNode*> replicas = list_replicas();
   for (SimulatedNode* merger : replicas) SimulatedCluster::kill_node(*merger);
@@ -237,17 +240,9 @@ TEST_P(PlayoutDelayTest, RestartedLastCopyHoldsItsBundlesAndItsSalvage) {
     get_cluster().start_node(*merger);
   }
   restart_edge();
-  size_t salvage_count = 0;
-  const Viewer recorder(get_workload().get_viewer_host(),
-                        {.addresses = get_cluster().list_client_addresses(Role::edge),
-                         .channel = "news",
-                         .cursor = Cursor{ChannelId{1}, first_salvage_bundle},
-                         .pin_incarnation = true},
-                        {.on_bundle = [&](const Bundle&) { ++salvage_count; }});
-  run_for(delay - 3s);
-  EXPECT_EQ(salvage_count, 0);
-  run_for(6s);
-  EXPECT_GT(salvage_count, 0);
+  get_workload().add_recording_viewer();
+  run_for(delay + 3s);
+  EXPECT_GT(get_workload().get_viewers().back().last_bundle_time, run->get_simulation().get_time() - 100ms);
   finish_run();
 }
 
@@ -326,7 +321,7 @@ TEST_P(PlayoutDelayTest, FirstViewerOfAnEdgeStartsAtOnce) {
   finish_run();
 }
 
-TEST_P(PlayoutDelayTest, NewViewerStartsInTheIncarnationThatIsDue) {
+TEST_P(PlayoutDelayTest, NewViewerStartsAtOnceAfterATakeover) {
   start_broadcast();
   interrupt_quorum();
   get_workload().add_live_viewer();
@@ -334,7 +329,6 @@ TEST_P(PlayoutDelayTest, NewViewerStartsInTheIncarnationThatIsDue) {
   run_for(1s);
   EXPECT_GT(viewer.bundle_count, 0);
   finish_run();
-  EXPECT_EQ(viewer.end_bundles.size(), 2);
 }
 
 TEST_P(PlayoutDelayTest, NewViewerGetsTheDelayedEndOfABroadcastAfterTheNextOneStarts) {
@@ -358,7 +352,7 @@ TEST_P(PlayoutDelayTest, NewViewerGetsTheDelayedEndOfABroadcastAfterTheNextOneSt
   EXPECT_GT(viewer.bundle_count, 0);
 }
 
-TEST_P(PlayoutDelayTest, ViewersThatJoinWhileTheSuccessorStartsDoNotWaitForTheDelay) {
+TEST_P(PlayoutDelayTest, ViewersThatJoinDuringATakeoverDoNotWaitForTheDelay) {
   constexpr size_t viewer_count = 80;
   start_broadcast();
   const size_t first_index = get_workload().get_viewers().size();
@@ -375,22 +369,19 @@ TEST_P(PlayoutDelayTest, ViewersThatJoinWhileTheSuccessorStartsDoNotWaitForTheDe
   }
 }
 
-TEST_P(PlayoutDelayTest, FirstViewerOfAnEdgeDoesNotStartBeforeAnIncarnationThatIsDue) {
+TEST_P(PlayoutDelayTest, FirstViewerOfAnEdgeStartsAtOnceWhenTheCutIsDue) {
   start_broadcast();
   interrupt_quorum();
-  ASSERT_TRUE(
-      run->get_simulation().run_until([&] { return get_live_viewer().end_bundles.size() == 2; }, delay));
-  // The new feed starts at bundle 0, which is the latest keyframe that is due.
+  run_for(delay - 3s);
   restart_edge();
   get_workload().add_live_viewer();
   const auto& viewer = get_workload().get_viewers().back();
   run_for(3s);
   EXPECT_GT(viewer.bundle_count, 0);
-  EXPECT_EQ(viewer.end_bundles.size(), 1);
   finish_run();
 }
 
-TEST_P(PlayoutDelayTest, NewViewerStartsNearTheEndOfARestartedPredecessor) {
+TEST_P(PlayoutDelayTest, NewViewerStartsNearTheBundleThatIsDueAfterARestart) {
   start_broadcast();
   run_for(delay);
   interrupt_quorum();
@@ -399,7 +390,7 @@ TEST_P(PlayoutDelayTest, NewViewerStartsNearTheEndOfARestartedPredecessor) {
   for (SimulatedNode* merger : mergers) SimulatedCluster::kill_node(*merger);
   run_for(5s);
   for (SimulatedNode* merger : mergers) get_cluster().start_node(*merger);
-  // The successor's first bundle is due about 3 s after the restart.
+  // The first bundle after the takeover is due about 3 s after the restart.
   run_for(2s);
   restart_edge();
   get_workload().add_live_viewer();
@@ -413,7 +404,7 @@ TEST_P(PlayoutDelayTest, NewViewerStartsNearTheEndOfARestartedPredecessor) {
   EXPECT_LE(bundle_count, max_bundle_count);
 }
 
-TEST_P(PlayoutDelayTest, UnitsThatAPausedLeaderLogsLateDoNotDelayTheSuccessor) {
+TEST_P(PlayoutDelayTest, UnitsThatAPausedLeaderLogsLateDoNotDelayTheNewGeneration) {
   start_broadcast();
   // Unaware of the interruption, the resumed leader logs the units that wait in its socket.
   get_network().partition(list_replicas().front()->host,
@@ -423,27 +414,27 @@ TEST_P(PlayoutDelayTest, UnitsThatAPausedLeaderLogsLateDoNotDelayTheSuccessor) {
   get_network().heal_partitions();
   run_for(delay + 2s);
   expect_live_viewer(2s);
-  expect_complete_timeline(2);
+  expect_complete_timeline(1);
 }
 
-TEST_P(PlayoutDelayTest, ViewerReadsEveryIncarnationOfTwoLostQuorums) {
+TEST_P(PlayoutDelayTest, ViewerGetsEveryUnitOfTwoLostQuorums) {
   start_broadcast();
   interrupt_quorum();
   run_for(2s);
   interrupt_quorum();
   run_for(delay + 2s);
   expect_live_viewer(2s);
-  expect_complete_timeline(3);
+  expect_complete_timeline(2);
 }
 
-TEST_P(PlayoutDelayTest, ViewerThatHasJustChangedIncarnationSurvivesAnotherLostQuorum) {
+TEST_P(PlayoutDelayTest, ViewerThatHasJustPassedACutSurvivesAnotherLostQuorum) {
   start_broadcast();
   interrupt_quorum();
   run_for(delay + 1s);
   interrupt_quorum();
   run_for(delay + 2s);
   expect_live_viewer(2s);
-  expect_complete_timeline(3);
+  expect_complete_timeline(2);
 }
 
 TEST_P(PlayoutDelayTest, ViewerThatResumesDuringALostQuorumContinuesAtItsCursor) {
@@ -451,7 +442,7 @@ TEST_P(PlayoutDelayTest, ViewerThatResumesDuringALostQuorumContinuesAtItsCursor)
   interrupt_quorum([this] { restart_edge(); });
   run_for(delay + 2s);
   expect_live_viewer(2s);
-  expect_complete_timeline(2);
+  expect_complete_timeline(1);
 }
 
 }  // namespace

@@ -1,6 +1,4 @@
-#include "adapters/directory/orphans.h"
 #include "adapters/stage/synthetic_work.h"
-#include "protocol/peer/stream_messages.h"
 #include "roles/coordinator/pipelines/builtin_pipelines.h"
 #include "simulation/checks/scripted_run.h"
 
@@ -15,17 +13,14 @@ class QuorumLossTest : public ScriptedRunTest {
     plan.workloads.front().source.keyframe_interval = 10s;
   }
 
-  /// Returns the number of bundles that a pinned viewer gets within two seconds.
-  size_t count_bundles(const Cursor& cursor) {
-    size_t bundle_count = 0;
-    const Viewer viewer(get_workload().get_viewer_host(),
-                        {.addresses = get_cluster().list_client_addresses(Role::edge),
-                         .channel = "news",
-                         .cursor = cursor,
-                         .pin_incarnation = true},
-                        {.on_bundle = [&](const Bundle&) { ++bundle_count; }});
+  /// A new pinned viewer gets every unit so far, and catches up with the live one within two seconds.
+  void expect_complete_log() {
+    get_workload().add_recording_viewer();
     run_for(2s);
-    return bundle_count;
+    const auto& viewer = get_workload().get_viewers().back();
+    EXPECT_FALSE(viewer.is_finished);
+    EXPECT_GE(viewer.viewer->get_cursor().value().next_bundle + 2,
+              get_live_viewer().viewer->get_cursor().value().next_bundle);
   }
 
   /// Pauses two of four mergers, and returns them once the broadcast has continued on the others.
@@ -57,13 +52,10 @@ TEST_P(DoubleFailureTest, VideoContinuesWithoutAKeyframe) {
   for (SimulatedNode* merger : majority) merger->host.pause();
   run_for(3s);
   expect_live_viewer(1500ms);
-  EXPECT_EQ(get_workload().get_incarnation_count(), 2);
+  expect_takeovers(1);
   EXPECT_EQ(get_workload().get_outcome_count(UnitOutcome::rejected), 0);
   EXPECT_EQ(get_live_viewer().raw_bundle_count, 0);
-  // A leader logs input until the successor starts, so the salvage has at most the frames of that gap.
-  EXPECT_LT(get_live_viewer().salvage_bundle_count, 45);
 
-  // The tail outlasts the retention, because it has not been output.
   run_for(plan.cluster.policy.retention + 10s);
   for (SimulatedNode* merger : majority) merger->host.resume();
   finish_run();
@@ -100,10 +92,10 @@ TEST_P(DoubleFailureTest, PartitionedMajorityCommitsForItsEdgeAndReturns) {
   });
   run_for(6s);
   EXPECT_GT(decision_count, 0);
-  EXPECT_EQ(get_workload().get_incarnation_count(), 2);
+  expect_takeovers(1);
   for (const auto& viewer : get_workload().get_viewers()) {
     if (viewer.is_pinned) continue;
-    EXPECT_EQ(viewer.history.incarnation, get_workload().get_current_incarnation());
+    EXPECT_GT(viewer.last_bundle_time, run->get_simulation().get_time() - 100ms);
     EXPECT_LT(viewer.longest_gap / 1ms, 2000);
   }
   get_network().heal_partitions();
@@ -122,7 +114,7 @@ TEST_P(DoubleFailureTest, OneFailedAndOneRestartedMergerDoNotStopTheChannel) {
   finish_run();
 }
 
-TEST_P(DoubleFailureTest, MergerRestartsJustBeforeTheIngestAsksForASuccessor) {
+TEST_P(DoubleFailureTest, MergerRestartsDuringTheTakeover) {
   start_run();
   const std::vector<SimulatedNode*> majority = list_majority();
   for (SimulatedNode* merger : majority) SimulatedCluster::kill_node(*merger);
@@ -134,14 +126,13 @@ TEST_P(DoubleFailureTest, MergerRestartsJustBeforeTheIngestAsksForASuccessor) {
   finish_run();
 }
 
-TEST_F(QuorumLossTest, PredecessorThatOutlastsTheBroadcastIsNoLongerInterrupted) {
+TEST_F(QuorumLossTest, BroadcastEndsWhileItsFormerMajorityIsAway) {
   plan.cluster.policy.retention = 2s;
   continue_on_two_mergers();
-  const Directory& directory = *get_cluster().list_nodes(Role::edge).front()->process->directory;
-  ASSERT_TRUE(directory.find_channel(ChannelId{1})->is_interrupted);
   get_workload().end_stream();
   run_for(4s);
-  EXPECT_FALSE(directory.find_channel(ChannelId{1})->is_interrupted);
+  EXPECT_TRUE(get_workload().is_finished());
+  finish_run();
 }
 
 TEST_P(DoubleFailureTest, RestartedEncoderContinuesTheTimeline) {
@@ -167,7 +158,7 @@ TEST_P(DoubleFailureTest, ViewersWaitForThePublisherAfterTwoDisksAreErased) {
   get_workload().get_publisher_host().resume();
   run_for(3s);
   expect_live_viewer(1500ms);
-  EXPECT_EQ(get_workload().get_incarnation_count(), 2);
+  expect_takeovers(1);
   finish_run();
 }
 
@@ -178,7 +169,7 @@ TEST_F(QuorumLossTest, BroadcastEndsIfThePublisherNeverReturns) {
   get_network().reset_connections(get_workload().get_publisher_host());
   erase_disks({list_replicas()[0], list_replicas()[1]});
   run_for(publisher_timeout - 1s);
-  for (const auto& viewer : get_workload().get_viewers()) EXPECT_EQ(viewer.is_finished, viewer.is_pinned);
+  for (const auto& viewer : get_workload().get_viewers()) EXPECT_FALSE(viewer.is_finished);
   run_for(10s);
   EXPECT_TRUE(get_live_viewer().is_finished);
   EXPECT_FALSE(get_live_viewer().has_expired);
@@ -192,10 +183,10 @@ TEST_F(QuorumLossTest, BroadcastContinuesAfterAllDisksAreErased) {
   erase_disks(list_replicas());
   run_for(5s);
   expect_live_viewer(1500ms);
-  EXPECT_TRUE(get_workload().get_viewers().front().is_finished);
+  finish_run();
 }
 
-TEST_F(QuorumLossTest, SuccessorStartsOnTwoMergersAndGainsAThird) {
+TEST_F(QuorumLossTest, GenerationStartsOnTwoMergersAndGainsAThird) {
   const std::vector<SimulatedNode*> replicas = continue_on_two_mergers();
   expect_live_viewer(1500ms);
   const std::vector<SimulatedNode*> first_voters = list_replicas();
@@ -207,7 +198,7 @@ TEST_F(QuorumLossTest, SuccessorStartsOnTwoMergersAndGainsAThird) {
   expect_live_viewer(1500ms);
   first_voters.front()->host.resume();
   finish_run();
-  EXPECT_EQ(get_workload().get_incarnation_count(), 2);
+  expect_takeovers(1);
 }
 
 TEST_F(QuorumLossTest, OneOfTwoVotersFinishesTheOutputWithANewMember) {
@@ -227,7 +218,7 @@ TEST_F(QuorumLossTest, VoterFailsWhileTheThirdReplicaIsALearner) {
   voter->host.pause();
   run_for(3s);
   expect_live_viewer(1500ms);
-  EXPECT_EQ(get_workload().get_incarnation_count(), 3);
+  expect_takeovers(2);
   voter->host.resume();
   finish_run();
 }
@@ -240,10 +231,10 @@ TEST_F(QuorumLossTest, OneOfTwoVotersOutlivesTheOtherAndTheLearner) {
   erase_disks({list_replicas().front(), list_replicas().back()});
   run_for(3s);
   finish_run();
-  EXPECT_EQ(count_bundles({ChannelId{4}, first_salvage_bundle}), 0);
+  EXPECT_EQ(get_workload().count_lost_units(), 0);
 }
 
-TEST_F(QuorumLossTest, SuccessorDoesNotWaitForLanesThatAreSlowToStart) {
+TEST_F(QuorumLossTest, TakeoverDoesNotWaitForLanesThatAreSlowToStart) {
   StageConfig video = make_synthetic_stage_config({.delay = 400ms, .startup = 1500ms});
   video.min_lane_count = 7;
   const StageConfig audio = make_synthetic_stage_config({.delay = 20ms});
@@ -262,18 +253,17 @@ class SlowFailoverTest : public QuorumLossTest {
     options.min_sync_latency = options.max_sync_latency = latency;
   }
 
-  /// Returns whether a successor exists 480 ms later, before an ordinary failover has used up its time.
+  /// Returns whether a takeover has started 480 ms later, before an ordinary failover has used up its time.
   bool fail_leader() {
     run_for(600ms);
     const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
-    const ChannelId incarnation = directory.find_channel_by_name("news")->id;
     SimulatedCluster::cut_power(*list_replicas().front());
     run_for(480ms);
-    return directory.find_channel_by_name("news")->id != incarnation;
+    return !directory.find_channel_by_name("news")->generations.empty();
   }
 };
 
-TEST_F(SlowFailoverTest, SuccessorStartsEarlyBesideASlowDisk) {
+TEST_F(SlowFailoverTest, TakeoverStartsEarlyBesideASlowDisk) {
   start_run();
   set_sync_latency(*list_replicas().back(), 250ms);
   EXPECT_TRUE(fail_leader());
@@ -296,7 +286,7 @@ TEST_F(SlowFailoverTest, FailoverGetsItsTimeIfAllDisksAreSlow) {
   EXPECT_FALSE(fail_leader());
 }
 
-TEST_F(QuorumLossTest, SuccessorStartsOnTwoMergersIfTheThirdIsIneligible) {
+TEST_F(QuorumLossTest, GenerationStartsOnTwoMergersIfTheThirdIsIneligible) {
   start_run();
   const std::vector<SimulatedNode*> replicas = list_replicas();
   std::vector<SimulatedNode*> spares = get_cluster().list_nodes(Role::merger);
@@ -311,7 +301,7 @@ TEST_F(QuorumLossTest, SuccessorStartsOnTwoMergersIfTheThirdIsIneligible) {
   finish_run();
 }
 
-TEST_F(QuorumLossTest, SuccessorOfAnEndedIncarnationStartsOnTwoMergers) {
+TEST_F(QuorumLossTest, ReturningPublisherContinuesOnTwoMergers) {
   plan.faults.exceeds_durability_promise = true;
   plan.cluster.node_counts[Role::merger] = 3;
   start_run();
@@ -327,25 +317,18 @@ TEST_F(QuorumLossTest, SuccessorOfAnEndedIncarnationStartsOnTwoMergers) {
   finish_run();
 }
 
-TEST_F(QuorumLossTest, LastCopyNeverDecidesWhatTheLostMajorityHasReleased) {
+TEST_F(QuorumLossTest, OutdatedCopyGetsWhatTheLostMajorityHasReleased) {
   plan.faults.exceeds_durability_promise = true;
   start_run();
   const std::vector<SimulatedNode*> replicas = list_replicas();
   SimulatedCluster::kill_node(*replicas[2]);
   run_for(500ms);
   erase_disks({replicas[0], replicas[1]});
-  const auto& stored_replicas = replicas[2]->data.disk.replicas;
-  const EntryId last_entry = stored_replicas.at(ChannelId{1}).get_last_entry();
   get_cluster().start_node(*replicas[2]);
   // The edges drop their caches meanwhile.
   run_for(10s);
 
-  const uint64_t released_count = get_workload().get_viewers().front().bundle_count;
-  const size_t committed_count = count_bundles({ChannelId{1}, 0});
-  EXPECT_GT(committed_count, 60);
-  EXPECT_LT(committed_count, released_count - 10);
-  EXPECT_GT(count_bundles({ChannelId{1}, first_salvage_bundle}), 0);
-  EXPECT_EQ(stored_replicas.at(ChannelId{1}).get_last_entry(), last_entry);
+  expect_complete_log();
   finish_run();
 }
 
@@ -353,7 +336,7 @@ TEST_F(QuorumLossTest, LastCopyNeverDecidesWhatTheLostMajorityHasReleased) {
 class RollbackAndErasureTest : public QuorumLossTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(LaggingReplica, RollbackAndErasureTest, testing::Bool());
 
-TEST_P(RollbackAndErasureTest, TheLogDoesNotContinue) {
+TEST_P(RollbackAndErasureTest, TheLogContinuesOnlyAfterALossyTakeover) {
   plan.faults.exceeds_durability_promise = true;
   start_run();
   const std::vector<SimulatedNode*> replicas = list_replicas();
@@ -371,63 +354,24 @@ TEST_P(RollbackAndErasureTest, TheLogDoesNotContinue) {
   if (GetParam()) get_cluster().start_node(*replicas[2]);
   run_for(10s);
 
-  EXPECT_EQ(stored_replicas.at(ChannelId{1}).get_last_entry().term,
-            old_replicas.at(ChannelId{1}).get_last_entry().term);
-  EXPECT_GT(count_bundles({ChannelId{1}, first_salvage_bundle}), 0);
+  EXPECT_GT(get_workload().count_lossy_takeovers(), 0);
+  expect_complete_log();
   expect_live_viewer(2s);
   finish_run();
 }
 
-TEST_F(QuorumLossTest, AContinuationThatWaitsDoesNotBlockANewSessionAtItsIngest) {
-  start_run();
-  const ChannelRequest request{.name = "sport", .rates = {.video = {40ms, 100}}};
-  std::vector<std::unique_ptr<Connection>> connections;
-  std::vector<uint64_t> accepted_sessions;
-  for (const PublishRequest& message : {PublishRequest{.channel = request, .session = {.id = 1}},
-                                        PublishRequest{.channel = request,
-                                        .session = {.id = 2, .timestamp_offset = 5s},
-                                        .lost_incarnation = ChannelId{1}}}) {
-    Connection& connection = *connections.emplace_back(get_workload().get_viewer_host().connect(
-        get_cluster().list_nodes(Role::ingest).front()->get_client_address()));
-    connection.set_handlers({.on_frame =
-                                 [&accepted_sessions, id = message.session.id](const Frame& frame) {
-                                   if (frame.type == PublishAccepted::type) accepted_sessions.push_back(id);
-                                 },
-                             .on_close = [](const std::string&) {}});
-    connection.send(message);
-    run_for(1ms);
-  }
-  run_for(1s);
-  EXPECT_EQ(accepted_sessions, std::vector<uint64_t>{1});
-  connections.front().reset();
-  run_for(1s);
-  EXPECT_EQ(accepted_sessions, (std::vector<uint64_t>{1, 2}));
-}
-
-TEST_F(QuorumLossTest, ASpareMergerCopiesALogWithoutAQuorum) {
+TEST_F(QuorumLossTest, SparesKeepTheLogOfAnErasedSurvivor) {
   start_run();
   const std::vector<SimulatedNode*> replicas = list_replicas();
   get_network().partition(replicas[2]->host, replicas[0]->host);
   run_for(400ms);
   for (SimulatedNode* follower : {replicas[1], replicas[2]}) SimulatedCluster::kill_node(*follower);
   run_for(6s);
-  const auto get_last_entry = [](const SimulatedNode& merger) {
-    const auto found = merger.data.disk.replicas.find(ChannelId{1});
-    return found == merger.data.disk.replicas.end() ? EntryId{} : found->second.get_last_entry();
-  };
-  const EntryId last_entry = get_last_entry(*replicas[0]);
-  ASSERT_LT(get_last_entry(*replicas[2]), last_entry);
   erase_disks({replicas[0], replicas[1]});
-  EXPECT_GT(std::ranges::count(get_cluster().get_nodes(), last_entry, get_last_entry), 0);
   get_network().heal_partitions();
   get_cluster().start_node(*replicas[2]);
   run_for(5s);
-  const Directory& directory = *get_cluster().list_nodes(Role::edge).front()->process->directory;
-  const ChannelEntry& entry = *directory.find_channel(ChannelId{1});
-  EXPECT_TRUE(entry.has_lost_majority);
-  ASSERT_NE(entry.last_copy, NodeId::none);
-  EXPECT_EQ(get_last_entry(*get_cluster().find_node(entry.last_copy)), last_entry);
-  EXPECT_GT(count_bundles({ChannelId{1}, first_salvage_bundle}), 0);
+  expect_complete_log();
   finish_run();
 }
 
@@ -437,21 +381,16 @@ TEST_F(QuorumLossTest, ALogWithoutAMajoritySurvivesTheLossOfEachHolderInTurn) {
   const std::vector<SimulatedNode*> replicas = list_replicas();
   erase_disks({replicas[1], replicas[2]});
   run_for(5s);
-  const Directory& directory = *get_cluster().list_nodes(Role::edge).front()->process->directory;
-  ASSERT_TRUE(directory.find_channel(ChannelId{1})->has_lost_majority);
-  const EntryId last_entry = replicas[0]->data.disk.replicas.at(ChannelId{1}).get_last_entry();
   for (int round = 0; round < 3; ++round) {
-    erase_disks({get_cluster().find_node(directory.find_channel(ChannelId{1})->last_copy)});
+    erase_disks({list_replicas().front()});
     run_for(5s);
-    const SimulatedNode* holder = get_cluster().find_node(directory.find_channel(ChannelId{1})->last_copy);
-    ASSERT_NE(holder, nullptr) << "round=" << round;
-    ASSERT_EQ(holder->data.disk.replicas.at(ChannelId{1}).get_last_entry(), last_entry) << "round=" << round;
   }
-  EXPECT_GT(count_bundles({ChannelId{1}, first_salvage_bundle}), 0);
+  expect_takeovers(1);
+  expect_complete_log();
   finish_run();
 }
 
-TEST_F(QuorumLossTest, AHolderThatNeverReceivedTheLogIsNoLastCopy) {
+TEST_F(QuorumLossTest, BroadcastContinuesIfNoMergerReachesTheSurvivor) {
   plan.cluster.node_counts[Role::merger] = 8;
   start_run();
   const std::vector<SimulatedNode*> replicas = list_replicas();
@@ -460,20 +399,14 @@ TEST_F(QuorumLossTest, AHolderThatNeverReceivedTheLogIsNoLastCopy) {
   }
   erase_disks({replicas[1], replicas[2]});
   run_for(5s);
-  const Directory& directory = *get_cluster().list_nodes(Role::edge).front()->process->directory;
-  const auto list_holders = [&] {
-    return list_remaining_holders(*directory.find_channel(ChannelId{1}), directory.get_nodes());
-  };
-  ASSERT_EQ(list_holders().size(), replication_factor);
   erase_disks({replicas[0]});
   get_network().heal_partitions();
   run_for(5s);
-  EXPECT_TRUE(list_holders().empty());
-  EXPECT_EQ(directory.find_channel(ChannelId{1})->last_copy, NodeId::none);
-  EXPECT_EQ(directory.find_channel(ChannelId{1})->state, ChannelState::ended);
+  expect_live_viewer(2s);
+  finish_run();
 }
 
-TEST_F(QuorumLossTest, RestartsBeforeAWipeAndAfterItsRepairExcuseNoSalvage) {
+TEST_F(QuorumLossTest, RestartsBeforeAWipeAndAfterItsRepairNeedNoTakeover) {
   start_run();
   const std::vector<SimulatedNode*> replicas = list_replicas();
   const auto restart_merger = [&](SimulatedNode& merger) {
@@ -486,12 +419,11 @@ TEST_F(QuorumLossTest, RestartsBeforeAWipeAndAfterItsRepairExcuseNoSalvage) {
   erase_disks({replicas[1]});
   run_for(4s);
   restart_merger(*replicas[0]);
-  EXPECT_FALSE(get_cluster().has_restart_beside_wipe(ChannelId{1}));
-  EXPECT_EQ(get_workload().get_incarnation_count(), 1);
+  expect_takeovers(0);
   finish_run();
 }
 
-TEST_P(DoubleFailureTest, RemainingCopyIsReadableWhileTheMajorityIsAway) {
+TEST_P(DoubleFailureTest, LogIsReadableWhileTheMajorityIsAway) {
   start_run();
   const std::vector<SimulatedNode*> majority = list_majority();
   for (SimulatedNode* merger : majority) merger->host.pause();
@@ -501,10 +433,7 @@ TEST_P(DoubleFailureTest, RemainingCopyIsReadableWhileTheMajorityIsAway) {
     get_cluster().start_node(*edge);
   }
   run_for(5s);
-  const auto& first_viewer = get_workload().get_viewers().front();
-  EXPECT_GE(count_bundles({ChannelId{1}, 0}), first_viewer.bundle_count - 2);
-  EXPECT_GT(count_bundles({ChannelId{1}, first_salvage_bundle}), first_viewer.bundle_count);
-  EXPECT_FALSE(first_viewer.is_finished);
+  expect_complete_log();
   for (SimulatedNode* merger : majority) merger->host.resume();
   finish_run();
 }
@@ -528,7 +457,7 @@ TEST_F(QuorumLossTest, DelayedRequestOfAStoppedEncoderTakesNothingOver) {
   finish_run();
 }
 
-TEST_F(QuorumLossTest, NothingIsAbandonedIfNoSuccessorCanBePlaced) {
+TEST_F(QuorumLossTest, NothingIsCutIfNoGenerationCanBePlaced) {
   plan.cluster.node_counts[Role::merger] = 3;
   start_run();
   const std::vector<SimulatedNode*> replicas = list_replicas();
@@ -537,12 +466,11 @@ TEST_F(QuorumLossTest, NothingIsAbandonedIfNoSuccessorCanBePlaced) {
   for (const size_t index : {0, 1}) replicas[index]->host.resume();
   run_for(5s);
   finish_run();
-  EXPECT_EQ(get_workload().get_incarnation_count(), 1);
-  EXPECT_EQ(get_workload().get_outcome_count(UnitOutcome::unknown), 0);
+  expect_takeovers(0);
 }
 
 // The remaining copy lists a former member, which has deleted its replica and so never answers a recovery.
-TEST_F(QuorumLossTest, CopyFromBeforeAReplicaMoveEndsTheIncarnation) {
+TEST_F(QuorumLossTest, BroadcastContinuesOnACopyFromBeforeAReplicaMove) {
   plan.faults.exceeds_durability_promise = true;
   start_run();
   SimulatedNode* remaining = list_replicas()[1];
@@ -561,7 +489,6 @@ TEST_F(QuorumLossTest, CopyFromBeforeAReplicaMoveEndsTheIncarnation) {
   get_cluster().roll_back_node(*remaining, earlier_data);
   get_cluster().start_node(*remaining);
   run_for(5s);
-  EXPECT_TRUE(get_workload().get_viewers().front().is_finished);
   expect_live_viewer(2s);
   finish_run();
 }

@@ -25,7 +25,7 @@ TEST_P(ReferenceResendTest, VideoContinuesWithoutAKeyframeIfTheIngestFailsWithTh
   }
   run_for(3s);
   expect_live_viewer(2s);
-  EXPECT_EQ(get_workload().get_incarnation_count(), 2);
+  expect_takeovers(1);
   EXPECT_EQ(get_workload().get_outcome_count(UnitOutcome::rejected), 0);
   for (SimulatedNode* merger : failed_nodes) merger->host.resume();
   finish_run();

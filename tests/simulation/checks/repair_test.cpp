@@ -50,7 +50,7 @@ TEST_F(RepairTest, SurvivesASilentMergerEveryThreeSecondsAndACursorWaitsForTheHi
     run_for(3s);
   }
   expect_live_viewer(1s);
-  EXPECT_EQ(get_workload().get_incarnation_count(), 1);
+  expect_takeovers(0);
   ASSERT_EQ(count_copies_of_first_entry(), 0);
 
   size_t bundle_count = 0;

@@ -55,13 +55,20 @@ class ScriptedRunTest : public testing::Test {
     }
   }
 
+  /// The broadcast is still in its first incarnation, and its publisher has noticed nothing.
+  void expect_takeovers(size_t takeover_count) {
+    EXPECT_EQ(get_workload().count_takeovers(), takeover_count);
+    EXPECT_EQ(get_workload().get_incarnation_count(), 1);
+    EXPECT_EQ(get_workload().get_outcome_count(UnitOutcome::unknown), 0);
+  }
+
   void expect_live_viewer(Duration max_gap) {
     EXPECT_FALSE(get_live_viewer().is_finished);
     EXPECT_GT(get_live_viewer().last_bundle_time, run->get_simulation().get_time() - 100ms);
     EXPECT_LT(get_live_viewer().longest_gap / 1ms, max_gap / 1ms);
   }
 
-  /// Every viewer reaches the end, and every acknowledged unit is in each output once.
+  /// Every viewer reaches the end, and has got every acknowledged unit once; see ChannelChecker.
   void finish_run() {
     run->finish_channels();
     for (const Violation& violation : run->get_violations())

@@ -41,7 +41,7 @@ TEST_F(SlideShowTest, NextLeaderAndProcessorsGetTheFramesSinceTheKeyframe) {
   finish_run();
 }
 
-TEST_F(SlideShowTest, SalvageHasTheFramesSinceTheKeyframe) {
+TEST_F(SlideShowTest, TakeoverHasTheFramesSinceTheKeyframe) {
   const std::vector<SimulatedNode*> replicas = list_replicas();
   for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
   for (const size_t index : {0, 1}) {
@@ -49,16 +49,11 @@ TEST_F(SlideShowTest, SalvageHasTheFramesSinceTheKeyframe) {
     get_cluster().start_node(*replicas[index]);
   }
   run_for(3s);
-  size_t frame_count = 0;
-  const Viewer viewer(
-      get_workload().get_viewer_host(),
-      {.addresses = get_cluster().list_client_addresses(Role::edge),
-       .channel = "news",
-       .cursor = Cursor{ChannelId{1}, first_salvage_bundle},
-       .pin_incarnation = true},
-      {.on_bundle = [&](const Bundle& bundle) { frame_count += bundle.video.frames.size(); }});
+  const uint64_t bundle_count = get_live_viewer().bundle_count;
   run_for(2s);
-  EXPECT_GT(frame_count, 50);
+  EXPECT_GT(get_live_viewer().bundle_count, bundle_count);
+  EXPECT_FALSE(get_live_viewer().is_last_bundle_raw);
+  EXPECT_EQ(get_workload().get_outcome_count(UnitOutcome::rejected), 0);
   finish_run();
 }
 

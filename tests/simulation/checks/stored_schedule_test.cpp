@@ -1,4 +1,4 @@
-// Expected failures whose fault schedules were found by random runs. A seed names another run after any
+// Fault schedules that were found by random runs. A seed names another run after any
 // change of the product, so each schedule is stored here, and repeated over the timing that decides its
 // outcome.
 
@@ -29,7 +29,7 @@ class StoredScheduleTest : public UnitLossTest {
   }
 };
 
-TEST_F(StoredScheduleTest, LiveViewerGetsTheUnitsOfAHolderThatReturnsAsTheViewerLeavesItsLog) {
+TEST_F(StoredScheduleTest, LiveViewerGetsEveryUnitIfAHolderReturnsDuringTheTakeover) {
   const auto violation = find_violation("skipped_unit", 60, [&](int run_index) {
     plan.seed = run_index;
     ASSERT_NO_FATAL_FAILURE(start_channel());
@@ -45,9 +45,7 @@ TEST_F(StoredScheduleTest, LiveViewerGetsTheUnitsOfAHolderThatReturnsAsTheViewer
     get_cluster().add_node(Role::merger);
     run_for(5s);
     get_cluster().start_node(*replicas[0]);
-    ASSERT_TRUE(
-        run->get_simulation().run_until([&] { return get_workload().get_incarnation_count() == 2; }, 10s));
-    // A quarter of these runs show the bug, most of them with a delay of 100 to 220 ms.
+    ASSERT_TRUE(run->get_simulation().run_until([&] { return get_workload().count_takeovers() > 0; }, 10s));
     run_for(20ms * (run_index % 20));
     get_cluster().start_node(*replicas[1]);
     run_for(350ms);
@@ -55,7 +53,7 @@ TEST_F(StoredScheduleTest, LiveViewerGetsTheUnitsOfAHolderThatReturnsAsTheViewer
     run_for(2s);
     run->finish_channels();
   });
-  EXPECT_KNOWN_ISSUE(violation.has_value()) << *violation;
+  EXPECT_EQ(violation, std::nullopt);
 }
 
 TEST_F(StoredScheduleTest, SlowDisksSuspendOnlyTheChannelsThatTheyCannotCarry) {

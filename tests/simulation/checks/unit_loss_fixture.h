@@ -24,11 +24,11 @@ class UnitLossTest : public ScriptedRunTest {
     bool is_finished = false;
     std::optional<Error> error;
     std::vector<Cursor> accepted_cursors;
-    /// The viewer is destroyed after `salvage_bundle_count` bundles of a live salvage, and its cursor is
-    /// stored.
-    bool stops_in_salvage = false;
-    int salvage_bundle_count = 1;
+    std::vector<LostRange> losses;
+    /// If not zero, the viewer is destroyed after this many bundles that follow a takeover.
+    int remaining_bundle_count = 0;
     std::optional<Cursor> stop_cursor;
+    TrackTimestamps stop_timestamps;
   };
 
   UnitLossTest() {
@@ -42,9 +42,9 @@ class UnitLossTest : public ScriptedRunTest {
     ASSERT_EQ(replicas.size(), replication_factor);
   }
 
-  Recording& add_viewer(Cursor cursor, bool is_pinned) {
+  Recording& add_viewer(Cursor cursor, bool is_pinned, const TrackTimestamps& last_timestamps = {}) {
     Recording& recording = recordings.emplace_back();
-    const auto record_bundle = [&recording](const Bundle& bundle) {
+    const auto record_bundle = [this, &recording](const Bundle& bundle) {
       for (const auto* outputs : {&bundle.video.frames, &bundle.audio.packets}) {
         for (const OutputUnit& output : *outputs) {
           if (output.unit.has_flag(unit_flags::decode_only)) continue;
@@ -53,9 +53,10 @@ class UnitLossTest : public ScriptedRunTest {
       }
       for (const OutputUnit& caption : bundle.audio.captions)
         recording.captions.emplace(Source::audio, caption.unit.sequence);
-      if (!recording.stops_in_salvage || bundle.index < first_live_salvage_bundle ||
-          --recording.salvage_bundle_count > 0)
+      if (recording.remaining_bundle_count == 0 || get_workload().count_takeovers() == 0 ||
+          --recording.remaining_bundle_count > 0)
         return;
+      recording.stop_timestamps = recording.viewer->get_last_timestamps();
       recording.stop_cursor = recording.viewer->get_cursor();
       recording.viewer.reset();
     };
@@ -65,7 +66,7 @@ class UnitLossTest : public ScriptedRunTest {
                       .channel = "news",
                       .cursor = cursor,
                       .pin_incarnation = is_pinned,
-                      .accepts_salvage = plan.workloads.front().accepts_salvage},
+                      .last_timestamps = last_timestamps},
         Viewer::Handlers{.on_accepted =
                              [&recording](const WatchAccepted& accepted, const std::string&) {
                                recording.accepted_cursors.push_back(accepted.cursor);
@@ -75,6 +76,10 @@ class UnitLossTest : public ScriptedRunTest {
                              [&recording](std::optional<Error> error) {
                                recording.is_finished = true;
                                recording.error = std::move(error);
+                             },
+                         .on_loss =
+                             [&recording](const UnitsLost& loss) {
+                               std::ranges::copy(loss.ranges, std::back_inserter(recording.losses));
                              }});
     return recording;
   }
@@ -87,6 +92,14 @@ class UnitLossTest : public ScriptedRunTest {
       if (const auto* record = std::get_if<UnitRecord>(&entry.record))
         units.emplace(record->unit.source, record->unit.sequence);
     }
+    return units;
+  }
+
+  /// The acknowledged units that no merger stores.
+  UnitSet list_unstored_units() {
+    UnitSet units = acknowledged_units;
+    for (const SimulatedNode* merger : get_cluster().list_nodes(Role::merger))
+      units = subtract_units(units, list_stored_units(*merger));
     return units;
   }
 
@@ -121,29 +134,37 @@ class UnitLossTest : public ScriptedRunTest {
     }
   }
 
-  /// The first incarnation's output and salvage lack only `exposed_units`, and end with an error.
-  void expect_error_after_surviving_units() {
+  void expect_every_unit(const Recording& recording) const {
+    EXPECT_EQ(recording.error.value_or(Error{}).message, "");
+    EXPECT_THAT(recording.losses, testing::IsEmpty());
+    EXPECT_THAT(subtract_units(acknowledged_units, recording.units), testing::IsEmpty());
+  }
+
+  /// The viewer has caught up with the live one.
+  void expect_live_recording(const Recording& recording) {
+    const Cursor cursor = recording.viewer->get_cursor().value();
+    const Cursor live_cursor = get_live_viewer().viewer->get_cursor().value();
+    EXPECT_EQ(cursor.incarnation, live_cursor.incarnation);
+    EXPECT_GE(cursor.next_bundle + 2, live_cursor.next_bundle);
+    EXPECT_GT(get_live_viewer().last_bundle_time, run->get_simulation().get_time() - 100ms);
+  }
+
+  /// A new viewer gets `acknowledged_units` from the log, not from the cache of an edge.
+  const Recording& expect_complete_log() {
     restart_nodes(Role::edge);
     run_for(1s);
     const Recording& output = add_viewer({first_incarnation, 0}, true);
-    const Recording& salvage = add_viewer({first_incarnation, first_salvage_bundle}, true);
     run_for(2s);
-    ASSERT_TRUE(output.is_finished);
-    const UnitSet missing_units =
-        subtract_units(subtract_units(acknowledged_units, output.units), salvage.units);
-    ASSERT_THAT(subtract_units(missing_units, exposed_units), testing::IsEmpty());
-    ASSERT_FALSE(missing_units.empty());
-    EXPECT_EQ(output.error.value_or(Error{}).code, ErrorCode::cursor_expired);
+    expect_every_unit(output);
+    return output;
   }
 
-  /// Sets `skipped_units` for a viewer that leaves the leader's live salvage after `bundle_count` bundles,
-  /// and resumes when the followers have elected a leader whose log lacks the uncommitted end of that
-  /// salvage.
-  void resume_in_salvage_of_shorter_log(int bundle_count = 1) {
+  /// Sets `skipped_units` for a viewer that leaves `bundle_count` bundles after the leader has taken its log
+  /// over, and resumes when that leader has failed and its former followers have returned.
+  void resume_after_second_failure(int bundle_count = 1) {
     ASSERT_NO_FATAL_FAILURE(start_channel());
     Recording& first = add_viewer({first_incarnation, 0}, false);
-    first.stops_in_salvage = true;
-    first.salvage_bundle_count = bundle_count;
+    first.remaining_bundle_count = bundle_count;
     run_for(1s);
     ASSERT_NO_FATAL_FAILURE(record_acknowledged_units());
     for (const size_t index : {1, 2}) SimulatedCluster::kill_node(*replicas[index]);
@@ -154,16 +175,16 @@ class UnitLossTest : public ScriptedRunTest {
     run_for(4s);
     restart_nodes(Role::edge);
     run_for(1s);
-    const Recording& second = add_viewer(*first.stop_cursor, false);
+    const Recording& second = add_viewer(*first.stop_cursor, false, first.stop_timestamps);
     run_for(3s);
-    ASSERT_EQ(second.viewer->get_cursor().value().incarnation, get_workload().get_current_incarnation());
+    expect_live_recording(second);
     EXPECT_EQ(subtract_units(second.units, first.units), second.units);
     skipped_units = subtract_units(subtract_units(acknowledged_units, first.units), second.units);
   }
 
-  /// Sets `skipped_units` for a viewer that is in the live salvage of an outdated copy when
+  /// Sets `skipped_units` for a viewer that is in the generation of an outdated copy when
   /// `restore_replicas` runs. Until then, `replicas[0]` and `replicas[1]` are paused.
-  void extend_salvage_of_outdated_copy(const std::function<void()>& restore_replicas) {
+  void restore_majority_after_takeover(const std::function<void()>& restore_replicas) {
     plan.workloads.front().request.playout_delay = 3s;
     const StageConfig slow = make_synthetic_stage_config({.delay = 900ms});
     plan.cluster.policy.pipelines = {make_synthetic_pipeline({slow, slow, slow, slow})};
@@ -172,14 +193,14 @@ class UnitLossTest : public ScriptedRunTest {
     run_for(3s);
     ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
     for (const size_t index : {0, 1}) replicas[index]->host.pause();
-    // The ingest would otherwise give those units to the remaining replica.
+    // Only the publisher can then replay those units.
     restart_nodes(Role::ingest);
     ASSERT_TRUE(run->get_simulation().run_until(
-        [&] { return recording.viewer->get_cursor().value().next_bundle > first_live_salvage_bundle; }, 5s));
+        [&] { return recording.viewer->get_cursor().value().incarnation != first_incarnation; }, 5s));
     get_network().heal_partitions();
     restore_replicas();
     run_for(8s);
-    ASSERT_EQ(recording.viewer->get_cursor().value().incarnation, get_workload().get_current_incarnation());
+    expect_live_recording(recording);
     skipped_units = subtract_units(acknowledged_units, recording.units);
   }
 

@@ -1,6 +1,4 @@
 #include "app/admin/cluster_client.h"
-#include "channel/replication/stored_log.h"
-#include "known_issues/expected_failure.h"
 #include "simulation/checks/unit_loss_fixture.h"
 
 namespace tracksplit {
@@ -9,43 +7,31 @@ namespace {
 using testing::IsEmpty;
 
 /// The parameter is by how many milliseconds the audio lags the video; a negative one delays the video.
-class SalvageResumeTest : public UnitLossTest, public testing::WithParamInterface<int> {
+class ResumeAfterTakeoverTest : public UnitLossTest, public testing::WithParamInterface<int> {
  protected:
-  SalvageResumeTest() {
+  ResumeAfterTakeoverTest() {
     plan.workloads.front().source.send_lag[GetParam() < 0 ? Source::video : Source::audio] =
         std::abs(GetParam()) * 1ms;
   }
 };
-INSTANTIATE_TEST_SUITE_P(AudioLag, SalvageResumeTest, testing::Values(0, 60, 300, -60));
+INSTANTIATE_TEST_SUITE_P(AudioLag, ResumeAfterTakeoverTest, testing::Values(0, 60, 300, -60));
 
-TEST_P(SalvageResumeTest, ViewerGetsTheLastUnitsOfAShorterLog) {
-  ASSERT_NO_FATAL_FAILURE(resume_in_salvage_of_shorter_log());
+TEST_P(ResumeAfterTakeoverTest, ViewerGetsTheLastUnitsOfAShorterLog) {
+  ASSERT_NO_FATAL_FAILURE(resume_after_second_failure());
   EXPECT_THAT(skipped_units, IsEmpty());
 }
 
-TEST_P(SalvageResumeTest, PlainViewerGetsTheLastUnitsOfAShorterLog) {
-  plan.workloads.front().accepts_salvage = false;
-  ASSERT_NO_FATAL_FAILURE(resume_in_salvage_of_shorter_log());
+TEST_F(UnitLossTest, ViewerThatResumesBeyondTheFramesOfAShorterLogGetsTheLastAudio) {
+  plan.workloads.front().source.send_lag.video = 300ms;
+  ASSERT_NO_FATAL_FAILURE(resume_after_second_failure(6));
   EXPECT_THAT(skipped_units, IsEmpty());
 }
 
-TEST_F(UnitLossTest, PlainViewerResumesInsideItsSecondSalvage) {
-  plan.workloads.front().source.send_lag.audio = 300ms;
-  plan.workloads.front().accepts_salvage = false;
-  ASSERT_NO_FATAL_FAILURE(resume_in_salvage_of_shorter_log());
-  const Recording& whole = recordings.back();
-  ASSERT_EQ(whole.accepted_cursors.size(), 3);
-  const Recording& resumed = add_viewer(whole.accepted_cursors[1], false);
-  run_for(1s);
-  EXPECT_THAT(resumed.accepted_cursors,
-              testing::ElementsAreArray(std::span(whole.accepted_cursors).subspan(1)));
-}
-
-TEST_F(UnitLossTest, ViewerResumesInsideTheLiveSalvageOfAnEndedShowAfterItsQuorumHasReturned) {
+TEST_F(UnitLossTest, ViewerResumesInTheTailOfAnEndedShowAfterItsQuorumHasReturned) {
   plan.workloads.front().source.send_lag.audio = 300ms;
   ASSERT_NO_FATAL_FAILURE(start_channel());
   Recording& first = add_viewer({first_incarnation, 0}, false);
-  first.stops_in_salvage = true;
+  first.remaining_bundle_count = 1;
   run_for(1s);
   get_workload().end_stream();
   ASSERT_TRUE(run->get_simulation().run_until([&] { return get_workload().is_publisher_finished(); }, 1s));
@@ -57,7 +43,7 @@ TEST_F(UnitLossTest, ViewerResumesInsideTheLiveSalvageOfAnEndedShowAfterItsQuoru
   run_for(4s);
   restart_nodes(Role::edge);
   run_for(1s);
-  const Recording& second = add_viewer(*first.stop_cursor, false);
+  const Recording& second = add_viewer(*first.stop_cursor, false, first.stop_timestamps);
   run_for(3s);
   EXPECT_TRUE(second.is_finished && !second.error);
   EXPECT_THAT(subtract_units(subtract_units(acknowledged_units, first.units), second.units), IsEmpty());
@@ -73,8 +59,8 @@ TEST_F(UnitLossTest, LiveViewerGetsTheUnitsOfAPartitionedMajority) {
     for (const size_t index : {0, 1}) get_network().partition(replicas[index]->host, node.host);
   }
   run_for(5s);
-  ASSERT_EQ(get_workload().get_incarnation_count(), 2);
-  ASSERT_EQ(recording.viewer->get_cursor().value().incarnation, get_workload().get_current_incarnation());
+  expect_takeovers(1);
+  expect_live_recording(recording);
   EXPECT_THAT(subtract_units(acknowledged_units, recording.units), IsEmpty());
 }
 
@@ -89,65 +75,24 @@ TEST_P(SpareCopyTest, SpareHasALogSoonAfterItsQuorumIsLost) {
     GetParam() ? replicas[index]->host.pause() : SimulatedCluster::kill_node(*replicas[index]);
   run_for(GetParam() ? 1500ms : 1400ms);
   erase_disks({replicas[0], replicas[1]});
-  UnitSet missing_units = acknowledged_units;
-  for (const SimulatedNode* merger : get_cluster().list_nodes(Role::merger))
-    missing_units = subtract_units(missing_units, list_stored_units(*merger));
-  EXPECT_THAT(missing_units, IsEmpty());
+  EXPECT_THAT(list_unstored_units(), IsEmpty());
 }
 
-TEST_F(UnitLossTest, IncompleteLastCopyEndsWithAnErrorIfTheIngestFailsToo) {
+TEST_F(UnitLossTest, PublisherCompletesTheLogIfTheIngestFailsToo) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
   ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
   erase_disks({replicas[0], replicas[1]});
   restart_nodes(Role::ingest);
   run_for(5s);
-  ASSERT_EQ(get_workload().get_incarnation_count(), 2);
-  expect_error_after_surviving_units();
-}
-
-/// Returns the index after which the salvage of the entries of `merger` up to `last_index` starts.
-LogIndex find_salvage_base(const SimulatedNode& merger, LogIndex last_index) {
-  SimulatedDisk disk = merger.data.disk;
-  SimulatedDisk::Replica& replica = disk.replicas.at(ChannelId{1});
-  replica.entries.resize(to_integer(last_index) + 1 - to_integer(replica.get_first_index()));
-  Simulation simulation;
-  SimulatedLogStore store(simulation.add_host("reader"), disk);
-  return StoredLog(store, std::move(store.take_stored_replicas().front())).find_salvage_base();
-}
-
-TEST_F(UnitLossTest, ReplicaWithoutHistoryStartsTheSalvageWhereTheOthersDo) {
-  ASSERT_NO_FATAL_FAILURE(start_channel());
-  SimulatedCluster::kill_node(*replicas[2]);
-  const SimulatedNode* spare = nullptr;
-  LogIndex leader_index{};
-  const auto get_last_index = [](const SimulatedNode& merger) {
-    const SimulatedDisk::Replica& replica = merger.data.disk.replicas.at(first_incarnation);
-    return replica.get_first_index() + replica.entries.size() - 1;
-  };
-  get_cluster().add_entry_observer([&](NodeId node, ChannelId, LogIndex, const LogEntry&) {
-    if (spare != nullptr || std::ranges::count(replicas, get_cluster().find_node(node)) != 0) return;
-    spare = get_cluster().find_node(node);
-    leader_index = get_last_index(*replicas[0]);
-  });
-  ASSERT_TRUE(run->get_simulation().run_until(
-      [&] {
-        return spare != nullptr && spare->data.disk.replicas.contains(first_incarnation) &&
-               get_last_index(*spare) >= leader_index &&
-               get_last_index(*replicas[1]) >= get_last_index(*spare);
-      },
-      3s));
-  ASSERT_TRUE(spare->data.disk.replicas.at(first_incarnation).state.is_history_missing);
-  const LogIndex last_index = get_last_index(*spare);
-  const uint64_t base_index = to_integer(find_salvage_base(*spare, last_index));
-  const uint64_t expected_index = to_integer(find_salvage_base(*replicas[1], last_index));
-  EXPECT_EQ(base_index, expected_index);
+  expect_takeovers(1);
+  expect_complete_log();
 }
 
 /// The parameter is whether the ingest fails together with the two disks.
-class LateReportTest : public UnitLossTest, public testing::WithParamInterface<bool> {
+class LateReplayTest : public UnitLossTest, public testing::WithParamInterface<bool> {
  protected:
-  /// A pinned viewer reads an incomplete log, while the publisher and the ingest pause for `report_delay`.
-  void read_incomplete_log(Duration report_delay) {
+  /// A pinned viewer reads an incomplete log, while the publisher and the ingest pause for `replay_delay`.
+  void read_incomplete_log(Duration replay_delay) {
     ASSERT_NO_FATAL_FAILURE(start_channel());
     ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
     for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
@@ -160,8 +105,9 @@ class LateReportTest : public UnitLossTest, public testing::WithParamInterface<b
       get_cluster().wipe_node(*replicas[index]);
       get_cluster().start_node(*replicas[index]);
     }
-    run_for(report_delay);
+    run_for(replay_delay);
     ASSERT_FALSE(output.units.empty());
+    ASSERT_FALSE(output.is_finished);
     for (SimulatedNode* ingest : get_cluster().list_nodes(Role::ingest)) {
       if (GetParam()) SimulatedCluster::kill_node(*ingest);
       ingest->host.resume();
@@ -169,25 +115,18 @@ class LateReportTest : public UnitLossTest, public testing::WithParamInterface<b
     }
     get_workload().get_publisher_host().resume();
     run_for(3s);
-    ASSERT_TRUE(output.is_finished);
-    ASSERT_EQ(subtract_units(exposed_units, output.units), exposed_units);
+    expect_every_unit(output);
   }
 };
-INSTANTIATE_TEST_SUITE_P(IngestFails, LateReportTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(IngestFails, LateReplayTest, testing::Bool());
 
-TEST_P(LateReportTest, ViewerThatReachesTheEndOfAnIncompleteLogFirstGetsAnError) {
-  ASSERT_NO_FATAL_FAILURE(read_incomplete_log(1500ms));
-  EXPECT_EQ(recordings.front().error.value_or(Error{}).code, ErrorCode::cursor_expired);
+TEST_P(LateReplayTest, ViewerThatReachesTheEndOfAnIncompleteLogFirstGetsTheReplay) {
+  read_incomplete_log(1500ms);
 }
 
-TEST_P(LateReportTest, ViewerGetsAnErrorIfTheReportExceedsItsTimeout) {
-  ASSERT_NO_FATAL_FAILURE(read_incomplete_log(6s));
-  const std::optional<Error>& error = recordings.front().error;
-  EXPECT_KNOWN_ISSUE(!error) << "the output ends without an error";
-  EXPECT_EQ(error->code, ErrorCode::cursor_expired);
-}
+TEST_P(LateReplayTest, ViewerGetsAReplayAfterALongPause) { read_incomplete_log(6s); }
 
-TEST_F(UnitLossTest, LastCopyWhoseEndALaterLeaderReplacesReportsNoLoss) {
+TEST_F(UnitLossTest, ViewerLosesNothingIfTwoFormerLeadersReturnWithoutACoordinator) {
   plan.cluster.node_counts[Role::merger] = 6;
   ASSERT_NO_FATAL_FAILURE(start_channel());
   const Recording& pinned = add_viewer({first_incarnation, 0}, true);
@@ -196,12 +135,9 @@ TEST_F(UnitLossTest, LastCopyWhoseEndALaterLeaderReplacesReportsNoLoss) {
   run_for(1s);
   for (const size_t index : {1, 2}) replicas[index]->host.pause();
   run_for(4s);
-  ASSERT_EQ(get_workload().get_incarnation_count(), 2);
-  // The former leader appends an end to its shorter log, which becomes the last copy.
+  expect_takeovers(1);
   replicas[0]->host.resume();
   run_for(3s);
-  const Directory& directory = *get_cluster().list_nodes(Role::ingest).front()->process->directory;
-  ASSERT_NE(directory.find_channel(first_incarnation)->last_copy, NodeId::none);
 
   for (SimulatedNode* coordinator : get_cluster().list_nodes(Role::coordinator)) coordinator->host.pause();
   get_network().heal_partitions();
@@ -209,12 +145,12 @@ TEST_F(UnitLossTest, LastCopyWhoseEndALaterLeaderReplacesReportsNoLoss) {
   run_for(3s);
   for (SimulatedNode* coordinator : get_cluster().list_nodes(Role::coordinator)) coordinator->host.resume();
   run_for(3s);
-  EXPECT_TRUE(pinned.is_finished);
-  EXPECT_EQ(pinned.error.value_or(Error{}).message, "");
+  expect_live_recording(pinned);
+  expect_every_unit(pinned);
   finish_run();
 }
 
-TEST_F(UnitLossTest, LogOfTwoRolledBackDisksEndsWithAnError) {
+TEST_F(UnitLossTest, PublisherCompletesTheLogOfTwoRolledBackDisks) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
   const std::array earlier_data{replicas[0]->data, replicas[1]->data};
   ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
@@ -229,7 +165,7 @@ TEST_F(UnitLossTest, LogOfTwoRolledBackDisksEndsWithAnError) {
   run_for(3s);
   get_workload().end_stream();
   run_for(3s);
-  expect_error_after_surviving_units();
+  EXPECT_TRUE(expect_complete_log().is_finished);
 }
 
 /// The parameter is how long the two mergers are down, in milliseconds.
@@ -248,21 +184,15 @@ TEST_P(DoubleRestoreTest, LogRegainsTheUnitsThatTheIngestHasKept) {
     get_cluster().start_node(*replicas[index]);
   }
   run_for(4s);
-  restart_nodes(Role::edge);
-  run_for(1s);
-  const Recording& output = add_viewer({first_incarnation, 0}, true);
-  run_for(2s);
-  ASSERT_TRUE(output.is_finished);
-  EXPECT_FALSE(output.error);
-  EXPECT_THAT(subtract_units(acknowledged_units, output.units), IsEmpty());
+  expect_complete_log();
   finish_run();
 }
 
 /// The parameter tells whether the other two replicas are erased instead of killed.
-class CutOffLastCopyTest : public UnitLossTest, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(IsErased, CutOffLastCopyTest, testing::Bool());
+class CutOffSurvivorTest : public UnitLossTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsErased, CutOffSurvivorTest, testing::Bool());
 
-TEST_P(CutOffLastCopyTest, SpareServesIfNoEdgeReachesTheLastReplica) {
+TEST_P(CutOffSurvivorTest, SpareServesIfNoEdgeReachesTheLastReplica) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
   ASSERT_NO_FATAL_FAILURE(record_acknowledged_units());
   for (const size_t index : {1, 2}) SimulatedCluster::kill_node(*replicas[index]);
@@ -273,29 +203,21 @@ TEST_P(CutOffLastCopyTest, SpareServesIfNoEdgeReachesTheLastReplica) {
   restart_nodes(Role::edge);
   run_for(1s);
   const Recording& output = add_viewer({first_incarnation, 0}, true);
-  const Recording& salvage = add_viewer({first_incarnation, first_salvage_bundle}, true);
   run_for(6s);
-  EXPECT_TRUE(salvage.is_finished && !salvage.error);
-  EXPECT_THAT(subtract_units(subtract_units(acknowledged_units, output.units), salvage.units), IsEmpty());
+  expect_every_unit(output);
 }
 
-/// The parameter is `accepts_salvage`.
-class SalvageExtensionTest : public UnitLossTest, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(AcceptsSalvage, SalvageExtensionTest, testing::Bool());
-
-TEST_P(SalvageExtensionTest, ViewerInTheSalvageOfAnOutdatedCopyGetsTheUnitsOfAReturningMajority) {
-  plan.workloads.front().accepts_salvage = GetParam();
-  ASSERT_NO_FATAL_FAILURE(extend_salvage_of_outdated_copy([this] {
+TEST_F(UnitLossTest, ViewerOfAnOutdatedCopyGetsEveryUnitIfTheMajorityReturns) {
+  ASSERT_NO_FATAL_FAILURE(restore_majority_after_takeover([this] {
     for (const size_t index : {0, 1}) replicas[index]->host.resume();
   }));
   EXPECT_THAT(skipped_units, IsEmpty());
   finish_run();
 }
 
-TEST_P(SalvageExtensionTest, NewLeaderExtendsTheSalvageWithTheFramesWhoseAudioItLacks) {
-  plan.workloads.front().accepts_salvage = GetParam();
+TEST_F(UnitLossTest, ViewerGetsEveryUnitIfTheMajorityRestartsWithFramesWhoseAudioItLacks) {
   plan.workloads.front().source.send_lag.audio = 100ms;
-  ASSERT_NO_FATAL_FAILURE(extend_salvage_of_outdated_copy([this] {
+  ASSERT_NO_FATAL_FAILURE(restore_majority_after_takeover([this] {
     for (const size_t index : {0, 1}) {
       SimulatedCluster::kill_node(*replicas[index]);
       replicas[index]->host.resume();
@@ -306,18 +228,15 @@ TEST_P(SalvageExtensionTest, NewLeaderExtendsTheSalvageWithTheFramesWhoseAudioIt
   finish_run();
 }
 
-/// The parameters are `accepts_salvage`, the source that lags, and its lag in milliseconds.
-class SalvageTailTest : public UnitLossTest,
-                        public testing::WithParamInterface<std::tuple<bool, Source, int>> {};
-INSTANTIATE_TEST_SUITE_P(Lags, SalvageTailTest,
-                         testing::Combine(testing::Bool(), testing::ValuesIn(all_sources),
-                                          testing::Values(100, 400)));
+/// The parameters are the source that lags, and its lag in milliseconds.
+class LaggingSourceTest : public UnitLossTest, public testing::WithParamInterface<std::tuple<Source, int>> {};
+INSTANTIATE_TEST_SUITE_P(Lags, LaggingSourceTest,
+                         testing::Combine(testing::ValuesIn(all_sources), testing::Values(100, 400)));
 
-TEST_P(SalvageTailTest, ViewerGetsTheLastUnitsOfAMergerThatReturnsWithoutAQuorum) {
-  const auto [accepts_salvage, source, lag_ms] = GetParam();
-  plan.workloads.front().accepts_salvage = accepts_salvage;
+TEST_P(LaggingSourceTest, ViewerGetsTheLastUnitsOfAMergerThatReturnsWithoutAQuorum) {
+  const auto [source, lag_ms] = GetParam();
   plan.workloads.front().source.send_lag[source] = lag_ms * 1ms;
-  ASSERT_NO_FATAL_FAILURE(extend_salvage_of_outdated_copy([this] {
+  ASSERT_NO_FATAL_FAILURE(restore_majority_after_takeover([this] {
     // A restarted merger does not vote while the other one is away.
     SimulatedCluster::kill_node(*replicas[0]);
     replicas[0]->host.resume();
@@ -328,11 +247,9 @@ TEST_P(SalvageTailTest, ViewerGetsTheLastUnitsOfAMergerThatReturnsWithoutAQuorum
   finish_run();
 }
 
-/// The publisher and two mergers fail, and an operator ends the channel. The parameter is `accepts_salvage`.
-class OperatorEndTest : public UnitLossTest, public testing::WithParamInterface<bool> {
+/// The publisher and two mergers fail, and an operator ends the channel.
+class OperatorEndTest : public UnitLossTest {
  protected:
-  OperatorEndTest() { plan.workloads.front().accepts_salvage = GetParam(); }
-
   void fail_publisher_and_majority() {
     get_workload().get_publisher_host().pause();
     run_for(100ms);
@@ -354,9 +271,8 @@ class OperatorEndTest : public UnitLossTest, public testing::WithParamInterface<
     EXPECT_THAT(subtract_units(acknowledged_units, recording.units), IsEmpty());
   }
 };
-INSTANTIATE_TEST_SUITE_P(AcceptsSalvage, OperatorEndTest, testing::Bool());
 
-TEST_P(OperatorEndTest, CompleteLastCopyOutputsAllUnitsAndTheEnd) {
+TEST_F(OperatorEndTest, CompleteCopyOutputsAllUnitsAndTheEnd) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
   const Recording& recording = add_viewer({first_incarnation, 0}, false);
   run_for(1s);
@@ -365,7 +281,7 @@ TEST_P(OperatorEndTest, CompleteLastCopyOutputsAllUnitsAndTheEnd) {
   expect_complete_output(recording);
 }
 
-TEST_P(OperatorEndTest, ViewerThatHasAllUnitsOfALostMajorityGetsTheEnd) {
+TEST_F(OperatorEndTest, ViewerThatHasAllUnitsOfALostMajorityGetsTheEnd) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
   const Recording& recording = add_viewer({first_incarnation, 0}, false);
   run_for(1s);
@@ -377,14 +293,13 @@ TEST_P(OperatorEndTest, ViewerThatHasAllUnitsOfALostMajorityGetsTheEnd) {
   expect_complete_output(recording);
 }
 
-TEST_P(OperatorEndTest, OutdatedLastCopyWaitsForTheQuorum) {
+TEST_F(OperatorEndTest, OutdatedCopyDoesNotEndWithoutTheLastUnits) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
   const Recording& recording = add_viewer({first_incarnation, 0}, false);
   run_for(1s);
   ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
   fail_publisher_and_majority();
   end_channel();
-  EXPECT_FALSE(recording.is_finished);
   get_network().heal_partitions();
   for (const size_t index : {0, 1}) get_cluster().start_node(*replicas[index]);
   run_for(5s);

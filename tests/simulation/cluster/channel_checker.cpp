@@ -7,6 +7,13 @@
 #include "roles/coordinator/pipelines/request_expansion.h"
 
 namespace tracksplit {
+namespace {
+
+bool contains_unit(const LostRange& range, Source source, SourceTime timestamp) {
+  return range.source == source && range.first_timestamp <= timestamp && timestamp < range.end_timestamp;
+}
+
+}  // namespace
 
 ChannelConfig predict_channel_config(const ChannelRequest& request,
                                      const std::vector<PipelineConfig>& pipelines, Duration retention) {
@@ -24,12 +31,6 @@ std::vector<TrackIndex> list_track_chain(const ChannelConfig& config, TrackIndex
   std::vector<TrackIndex> chain{track};
   while (const auto input = config.tracks[chain.front()].input) chain.insert(chain.begin(), *input);
   return chain;
-}
-
-void ViewerHistory::enter_incarnation(ChannelId new_incarnation) {
-  if (std::exchange(incarnation, new_incarnation) == new_incarnation) return;
-  highest_epochs.clear();
-  decoder_epoch.reset();
 }
 
 ChannelChecker::ChannelChecker(ChannelConfig config, const LogChecker& log, Violations& violations)
@@ -60,54 +61,61 @@ void ChannelChecker::record_outcome(ChannelId incarnation, const Unit& unit, Uni
   }
 }
 
-void ChannelChecker::record_bundle(ViewerHistory& viewer, const Bundle& bundle) {
-  const bool is_salvage = bundle.index >= first_salvage_bundle;
-  if (is_salvage) record_salvage(viewer.output_index, bundle);
-  if (is_salvage && bundle.index < first_live_salvage_bundle) return;
-  const auto [known, is_new] =
-      bundles_.try_emplace({viewer.incarnation, viewer.output_index, bundle.index}, bundle);
-  // A live salvage has no decisions, and repeats units that the output may still get.
-  const bool is_first_delivery = is_new && !is_salvage;
-  const auto known_video = videos_.try_emplace({viewer.incarnation, bundle.index}, bundle.video).first;
-  if ((known->second != bundle || known_video->second != bundle.video) &&
-      !log_.may_diverge(viewer.incarnation)) {
-    violations_.add("divergent_history", "channel={} output={} bundle={} differs between viewers",
-                    to_integer(viewer.incarnation), viewer.output_index, bundle.index);
+void ChannelChecker::record_loss(ChannelId channel, const LostRange& range, const HolderLookup& find_holder) {
+  bool lacks_reference = false;
+  for (auto& [key, source] : source_units_) {
+    if (key.source != range.source) continue;
+    lacks_reference =
+        lacks_reference && key.source == Source::video && !source.unit.has_flag(unit_flags::keyframe);
+    const auto timestamp = log_.find_timestamp(channel, key);
+    if (!timestamp || !contains_unit(range, key.source, *timestamp)) continue;
+    if (!std::exchange(source.is_in_loss_record, true) && !lacks_reference) source.holder = find_holder(key);
+    lacks_reference = lacks_reference || !source.holder;
   }
+}
+
+void ChannelChecker::record_acceptance(ViewerHistory& viewer, ChannelId incarnation) const {
+  const ChannelId previous = std::exchange(viewer.incarnation, incarnation);
+  // Players reset their decoder.
+  if (previous != incarnation) viewer.decoder_epoch.reset();
+  const ChannelId channel = log_.find_channel(incarnation);
+  if (log_.find_channel(previous) != channel) {
+    viewer.highest_epochs.clear();
+  } else if (log_.count_lossy_takeovers(channel) > 0) {
+    for (const auto& [track, units] : viewer.tracks) viewer.spliced_tracks.insert(track);
+  }
+}
+
+void ChannelChecker::record_bundle(ViewerHistory& viewer, const Bundle& bundle) {
+  const bool is_first_delivery = !viewer.spliced_tracks.empty() || check_bundle_version(viewer, bundle);
   const OutputConfig& output = config_.outputs[viewer.output_index];
   if (!bundle.video.frames.empty()) check_video(viewer, bundle, is_first_delivery);
   for (const OutputUnit& packet : bundle.audio.packets)
-    check_unit(viewer, output.audio_track, packet, is_first_delivery);
+    check_unit(viewer, bundle.index, output.audio_track, packet, is_first_delivery);
   for (const OutputUnit& caption : bundle.audio.captions)
-    check_unit(viewer, output.caption_track.value(), caption, is_first_delivery);
+    check_unit(viewer, bundle.index, output.caption_track.value(), caption, is_first_delivery);
 }
 
-void ChannelChecker::record_salvage(size_t output_index, const Bundle& bundle) {
-  const OutputConfig& config = config_.outputs[output_index];
-  const auto record_units = [&](TrackIndex track, const std::vector<OutputUnit>& units) {
-    for (const OutputUnit& output : units) {
-      const auto source = source_units_.find(UnitKey(output.unit));
-      if (source == source_units_.end() || output.fallback_reason != FallbackReason::salvage ||
-          std::ranges::count(output.epochs, Epoch{}) != std::ssize(chains_[track])) {
-        return violations_.add("wrong_content", "{} is in the salvage, but is no marked source unit",
-                               describe_unit(track, output.unit.sequence));
-      }
-      check_content(track, output, source->second);
-      if (bundle.index < first_live_salvage_bundle) {
-        salvaged_units_.emplace(output_index, track, source->first);
-      } else if (!output.unit.has_flag(unit_flags::decode_only)) {
-        live_salvage_units_.insert(source->first);
-      }
-    }
-  };
-  record_units(video_track, bundle.video.frames);
-  record_units(config.audio_track, bundle.audio.packets);
-  if (config.caption_track) record_units(*config.caption_track, bundle.audio.captions);
+bool ChannelChecker::check_bundle_version(const ViewerHistory& viewer, const Bundle& bundle) {
+  const ChannelId origin = log_.find_bundle_origin(viewer.incarnation, viewer.output_index, bundle.index);
+  const auto [known, is_new] = bundles_.try_emplace({origin, viewer.output_index, bundle.index}, bundle);
+  const auto known_video = videos_.try_emplace({origin, bundle.index}, bundle.video).first;
+  if ((known->second != bundle || known_video->second != bundle.video) &&
+      !log_.may_diverge(log_.find_channel(origin))) {
+    violations_.add("divergent_history",
+                    "name={} {} has bundle={} of generation_id={} with other {} than another viewer",
+                    config_.request.name, describe_viewer(viewer), bundle.index, to_integer(origin),
+                    known_video->second != bundle.video ? "frames" : "audio");
+  }
+  return is_new;
 }
 
 void ChannelChecker::check_video(ViewerHistory& viewer, const Bundle& bundle, bool is_first_delivery) {
   const OutputUnit& frame = bundle.video.frames.back();
-  check_unit(viewer, video_track, frame, is_first_delivery);
+  const std::set<UnitKey>& shown_frames = viewer.tracks[video_track].units;
+  const bool follows_last_frame = !shown_frames.empty() && shown_frames.rbegin()->sequence + 1 ==
+                                                               bundle.video.frames.front().unit.sequence;
+  check_unit(viewer, bundle.index, video_track, frame, is_first_delivery);
   for (const OutputUnit& packet : bundle.audio.packets) {
     const Duration skew = std::chrono::abs(packet.unit.timestamp - frame.unit.timestamp);
     if (skew > max_skew) {
@@ -118,7 +126,8 @@ void ChannelChecker::check_video(ViewerHistory& viewer, const Bundle& bundle, bo
 
   const Epoch epoch = frame.epochs.empty() ? Epoch{} : frame.epochs.back();
   const bool starts_with_keyframe = bundle.video.frames.front().unit.has_flag(unit_flags::keyframe);
-  bool is_decodable = std::exchange(viewer.decoder_epoch, epoch) == epoch || starts_with_keyframe;
+  bool is_decodable =
+      (std::exchange(viewer.decoder_epoch, epoch) == epoch && follows_last_frame) || starts_with_keyframe;
   uint64_t sequence = frame.unit.sequence + 1 - bundle.video.frames.size();
   for (const OutputUnit& reference : std::span(bundle.video.frames).first(bundle.video.frames.size() - 1)) {
     const auto source = source_units_.find(UnitKey(reference.unit));
@@ -127,14 +136,16 @@ void ChannelChecker::check_video(ViewerHistory& viewer, const Bundle& bundle, bo
                    reference.unit.sequence == sequence++ && source != source_units_.end();
     if (is_decodable) check_content(video_track, reference, source->second);
   }
-  if (!is_decodable && !log_.may_diverge(viewer.incarnation)) {
-    violations_.add("undecodable_frame", "{} in bundle={} lacks its references",
-                    describe_unit(video_track, frame.unit.sequence), bundle.index);
+  if (!is_decodable && !log_.may_diverge(log_.find_channel(viewer.incarnation))) {
+    violations_.add("undecodable_frame",
+                    "{} in bundle={} lacks its references at {}: frame_count={} follows_last_frame={}",
+                    describe_unit(video_track, frame.unit.sequence), bundle.index, describe_viewer(viewer),
+                    bundle.video.frames.size(), follows_last_frame);
   }
 }
 
-void ChannelChecker::check_unit(ViewerHistory& viewer, TrackIndex track, const OutputUnit& output,
-                                bool is_first_delivery) {
+void ChannelChecker::check_unit(ViewerHistory& viewer, BundleIndex index, TrackIndex track,
+                                const OutputUnit& output, bool is_first_delivery) {
   const Unit& unit = output.unit;
   const auto source = source_units_.find(UnitKey(unit));
   const std::vector<TrackIndex>& chain = chains_[track];
@@ -143,7 +154,8 @@ void ChannelChecker::check_unit(ViewerHistory& viewer, TrackIndex track, const O
                            describe_unit(track, unit.sequence), output.epochs.size());
   }
 
-  check_timestamp(viewer, track, unit, source->second.unit);
+  const ChannelId channel = log_.find_channel(viewer.incarnation);
+  check_order(viewer, track, unit, source->second.unit);
   for (size_t depth = 0; depth < chain.size(); ++depth) {
     const Epoch epoch = output.epochs[depth];
     // Captions may lag, so they are not compared with the audio of the same upstream track.
@@ -151,76 +163,66 @@ void ChannelChecker::check_unit(ViewerHistory& viewer, TrackIndex track, const O
         epoch != Epoch{} &&
         (track != config_.outputs[viewer.output_index].caption_track || chain[depth] == track);
     if (is_comparable && std::exchange(viewer.highest_epochs[chain[depth]], epoch) > epoch &&
-        !log_.may_diverge(viewer.incarnation)) {
-      violations_.add("epoch_regression", "{} goes back to epoch {}.{}",
-                      describe_unit(chain[depth], unit.sequence), epoch.term, epoch.counter);
+        !log_.may_diverge(channel)) {
+      violations_.add("epoch_regression", "{} goes back to epoch {}.{} at {}",
+                      describe_unit(chain[depth], unit.sequence), epoch.term, epoch.counter,
+                      describe_viewer(viewer));
     }
-    if (is_first_delivery && !log_.is_decision_durable(viewer.incarnation, chain[depth], unit, epoch)) {
+    if (is_first_delivery && !log_.is_decision_durable(channel, chain[depth], unit, epoch)) {
       violations_.add("uncommitted_output", "{} was released before its decision reached two disks",
                       describe_unit(chain[depth], unit.sequence));
     }
   }
-  if (!is_first_delivery) return;
-  check_content(track, output, source->second);
-  if (!deliveries_.emplace(viewer.output_index, track, UnitKey(unit)).second &&
-      !log_.may_diverge(viewer.incarnation)) {
-    violations_.add("duplicate_unit", "{} is in two bundles of output={}",
-                    describe_unit(track, unit.sequence), viewer.output_index);
+  if (is_first_delivery) check_content(track, output, source->second);
+  if (log_.count_lossy_takeovers(channel) == 0 || log_.may_diverge(channel)) return;
+  const ChannelId origin = log_.find_bundle_origin(viewer.incarnation, viewer.output_index, index);
+  const std::pair version{index, output};
+  if (unit_versions_.try_emplace({origin, viewer.output_index, track, UnitKey(unit)}, version)
+          .first->second != version) {
+    violations_.add("divergent_history", "{} in bundle={} at {} differs from what another viewer has got",
+                    describe_unit(track, unit.sequence), index, describe_viewer(viewer));
   }
 }
 
-void ChannelChecker::check_timestamp(ViewerHistory& viewer, TrackIndex track, const Unit& unit,
-                                     const Unit& source) {
+void ChannelChecker::check_order(ViewerHistory& viewer, TrackIndex track, const Unit& unit,
+                                 const Unit& source) {
+  const ChannelId channel = log_.find_channel(viewer.incarnation);
   const Duration session = unit.get_duration() - config_.request.rates[unit.source].unit_interval;
   const Duration offset = unit.timestamp - source.timestamp;
-  if (timestamp_offsets_.try_emplace({viewer.incarnation, session.count()}, offset).first->second != offset) {
-    violations_.add("inconsistent_offset", "{} is shifted against the other units of its session",
-                    describe_unit(track, unit.sequence));
+  const Duration expected_offset =
+      timestamp_offsets_.try_emplace({channel, session.count()}, offset).first->second;
+  if (offset != expected_offset) {
+    violations_.add("inconsistent_offset",
+                    "{} at {} has offset_us={}, but other units of its session have offset_us={}",
+                    describe_unit(track, unit.sequence), describe_viewer(viewer), offset.count(),
+                    expected_offset.count());
   }
-  const ViewerHistory::LastUnit current{unit.timestamp, viewer.incarnation, UnitKey(unit)};
-  const auto [entry, is_first_unit] = viewer.last_units.try_emplace(track, current);
-  const ViewerHistory::LastUnit last = std::exchange(entry->second, current);
-  if (!is_first_unit && last.timestamp >= current.timestamp && !log_.may_diverge(last.incarnation)) {
-    violations_.add("timestamp_regression", "{} is not later than the unit before it",
-                    describe_unit(track, unit.sequence));
+  viewer.spliced_tracks.erase(track);
+  ViewerHistory::Track& history = viewer.tracks[track];
+  const bool is_in_order = history.units.empty() || history.last_timestamp < unit.timestamp;
+  const bool is_new = history.units.emplace(unit).second;
+  history.last_timestamp = unit.timestamp;
+  if (log_.may_diverge(channel)) return;
+  if (!is_new) {
+    violations_.add("duplicate_unit", "{} is repeated at {}", describe_unit(track, unit.sequence),
+                    describe_viewer(viewer));
   }
-  if (last.incarnation != current.incarnation || track == config_.outputs[viewer.output_index].caption_track)
-    return;
-  for (auto item = source_units_.upper_bound(last.key);
-       item != source_units_.end() && item->first < current.key; ++item)
-    skipped_units_.insert(item->first);
-}
-
-void ChannelChecker::record_departure(const ViewerHistory& viewer, const SimulatedDisk::Replica& replica) {
-  for (const LogEntry& entry : replica.entries) {
-    const auto* record = std::get_if<UnitRecord>(&entry.record);
-    if (record == nullptr || record->unit.has_flag(unit_flags::decode_only)) continue;
-    const auto last = viewer.last_units.find(record->unit.source == Source::video
-                                                 ? video_track
-                                                 : config_.outputs[viewer.output_index].audio_track);
-    if (last != viewer.last_units.end() && record->unit.timestamp > last->second.timestamp)
-      skipped_units_.emplace(record->unit);
+  if (!is_in_order) {
+    violations_.add("timestamp_regression", "{} is not later than the unit before it at {}",
+                    describe_unit(track, unit.sequence), describe_viewer(viewer));
   }
 }
 
-bool ChannelChecker::has_lost_unit(ChannelId incarnation) const {
+bool ChannelChecker::has_lost_unit(ChannelId channel) const {
   return std::ranges::any_of(source_units_, [&](const auto& item) {
-    return item.second.outcome == UnitOutcome::acknowledged && log_.is_unit_lost(incarnation, item.first);
+    return item.second.outcome == UnitOutcome::acknowledged && log_.is_unit_lost(channel, item.first);
   });
 }
 
-void ChannelChecker::check_skipped_units() const {
-  for (const auto& [key, source] : source_units_) {
-    const auto describe = [&, &key = key, &source = source] {
-      return fmt::format("name={} channel={} source={} sequence={}", config_.request.name,
-                         to_integer(source.incarnation), to_integer(key.source), key.sequence);
-    };
-    if (log_.may_diverge(source.incarnation)) continue;
-    if (source.outcome == UnitOutcome::acknowledged && skipped_units_.contains(key))
-      violations_.add("skipped_unit", "{} is acknowledged, but a viewer has passed it", describe());
-    if (source.outcome == UnitOutcome::rejected && live_salvage_units_.contains(key))
-      violations_.add("rejected_unit_delivered", "{} is rejected but in a live salvage", describe());
-  }
+size_t ChannelChecker::count_lost_units() const {
+  return std::ranges::count_if(source_units_, [](const auto& item) {
+    return item.second.outcome == UnitOutcome::acknowledged && item.second.is_in_loss_record;
+  });
 }
 
 void ChannelChecker::check_content(TrackIndex track, const OutputUnit& output, const SourceUnit& source) {
@@ -249,29 +251,68 @@ void ChannelChecker::check_content(TrackIndex track, const OutputUnit& output, c
   }
 }
 
-void ChannelChecker::check_output_completeness(size_t output_index) const {
-  for (const TrackIndex track : list_output_tracks(config_.outputs[output_index])) {
-    for (const auto& [key, source] : source_units_) {
-      if (key.source != config_.tracks[track].source) continue;
-      const bool is_delivered = deliveries_.contains({output_index, track, key});
-      // A diverged log may put a packet or caption into a bundle that a viewer has already passed.
-      const bool may_be_missing = log_.is_unit_lost(source.incarnation, key) ||
-                                  (track != video_track && log_.may_diverge(source.incarnation));
-      if (source.outcome == UnitOutcome::acknowledged && !is_delivered && !may_be_missing &&
-          !salvaged_units_.contains({output_index, track, key})) {
-        violations_.add("missing_unit", "{} is acknowledged but not in output={}",
-                        describe_unit(track, key.sequence), output_index);
-      } else if (source.outcome == UnitOutcome::rejected && is_delivered) {
-        violations_.add("rejected_unit_delivered", "{} is rejected but in output={}",
-                        describe_unit(track, key.sequence), output_index);
-      }
+void ChannelChecker::check_completeness(const ViewerHistory& viewer, bool has_regular_end) const {
+  for (const TrackIndex track : list_output_tracks(config_.outputs[viewer.output_index]))
+    check_track_completeness(viewer, track, has_regular_end);
+}
+
+void ChannelChecker::check_track_completeness(const ViewerHistory& viewer, TrackIndex track,
+                                              bool has_regular_end) const {
+  const std::set<UnitKey> no_units;
+  const std::set<UnitKey>& units = viewer.tracks.contains(track) ? viewer.tracks.at(track).units : no_units;
+  const ChannelId channel = log_.find_channel(viewer.incarnation);
+  // By kind and cause.
+  std::map<std::pair<std::string, std::string>, std::vector<uint64_t>> sequences;
+  for (const auto& [key, source] : source_units_) {
+    if (key.source != config_.tracks[track].source) continue;
+    const bool is_after_start =
+        viewer.is_recording ? source.incarnation == channel : !units.empty() && *units.begin() < key;
+    const bool is_before_end =
+        (has_regular_end && source.incarnation == channel) || (!units.empty() && key < *units.rbegin());
+    if (units.contains(key)) {
+      if (source.outcome == UnitOutcome::rejected)
+        sequences[{"rejected_unit_delivered", "it was rejected"}].push_back(key.sequence);
+    } else if (source.outcome == UnitOutcome::acknowledged && is_after_start && is_before_end) {
+      if (const auto violation = judge_omission(viewer, track, source))
+        sequences[{violation->kind, violation->detail}].push_back(key.sequence);
     }
   }
+  for (const auto& [problem, affected] : sequences) {
+    violations_.add(problem.first, "{}..{} unit_count={} at {}: {}; takeovers={} lossy_takeovers={}",
+                    describe_unit(track, affected.front()), affected.back(), affected.size(),
+                    describe_viewer(viewer), problem.second, log_.count_takeovers(channel),
+                    log_.count_lossy_takeovers(channel));
+  }
+}
+
+std::optional<Violation> ChannelChecker::judge_omission(const ViewerHistory& viewer, TrackIndex track,
+                                                        const SourceUnit& source) const {
+  const UnitKey key(source.unit);
+  const bool is_on_no_disk = log_.is_unit_lost(source.incarnation, key);
+  // A diverged log may put a unit into a bundle that a viewer has already passed.
+  if (log_.may_diverge(source.incarnation) && (is_on_no_disk || track != video_track || !viewer.is_recording))
+    return std::nullopt;
+  if (!source.is_in_loss_record) {
+    return Violation{viewer.is_recording ? "missing_unit" : "skipped_unit",
+                     is_on_no_disk ? "acknowledged and on no disk, but no LossRecord names it"
+                                   : "acknowledged, and no LossRecord names it"};
+  }
+  if (source.holder)
+    return Violation{"needless_loss", "a LossRecord names it, although " + *source.holder + " held it"};
+  const SourceTime timestamp = log_.find_timestamp(source.incarnation, key).value();
+  const auto names_unit = [&](const LostRange& range) { return contains_unit(range, key.source, timestamp); };
+  if (std::ranges::any_of(viewer.announced_losses, names_unit)) return std::nullopt;
+  return Violation{"unannounced_loss", "a LossRecord names it, but no UnitsLost"};
 }
 
 std::string ChannelChecker::describe_unit(TrackIndex track, uint64_t sequence) const {
   return fmt::format("name={} track={} sequence={}", config_.request.name, config_.tracks[track].name,
                      sequence);
+}
+
+std::string ChannelChecker::describe_viewer(const ViewerHistory& viewer) {
+  return fmt::format("viewer={} output={} incarnation={} is_recording={}", viewer.viewer_index,
+                     viewer.output_index, to_integer(viewer.incarnation), viewer.is_recording);
 }
 
 }  // namespace tracksplit

@@ -9,46 +9,61 @@ namespace tracksplit {
 
 /// What one viewer has seen so far.
 struct ViewerHistory {
-  struct LastUnit {
-    SourceTime timestamp;
-    ChannelId incarnation = ChannelId::none;
-    UnitKey key;
+  struct Track {
+    /// Without decode-only frames.
+    std::set<UnitKey> units;
+    SourceTime last_timestamp;
   };
 
+  /// For the messages of violations.
+  size_t viewer_index = 0;
   size_t output_index = 0;
+  /// The viewer starts at the first bundle of its channel.
+  bool is_recording = false;
+  /// Of the last WatchAccepted: the id of a channel, or of one of its generations.
   ChannelId incarnation = ChannelId::none;
-  /// By track.
-  std::map<TrackIndex, LastUnit> last_units;
+  std::map<TrackIndex, Track> tracks;
+  /// The tracks that have had no unit since an acceptance after a lossy takeover, and whose bundles a splice
+  /// may trim.
+  std::set<TrackIndex> spliced_tracks;
   std::map<TrackIndex, Epoch> highest_epochs;
   /// The epoch of the frames that the viewer's decoder can reference; zero for raw frames.
   std::optional<Epoch> decoder_epoch;
-
-  /// A new incarnation is a discontinuity for everything except timestamps.
-  void enter_incarnation(ChannelId new_incarnation);
+  /// What UnitsLost has told the viewer.
+  std::vector<LostRange> announced_losses;
 };
 
 /// Compares what the viewers of one channel receive with what its publisher sent and was told. It recomputes
 /// each payload from the source and the epochs that the unit claims.
+///
+/// Each viewer must get each acknowledged unit once and in order, with its own timestamp, unless a LossRecord
+/// names it, no reachable node held it, and the viewer was told. Two viewers may differ only beyond the
+/// shared length of a lossy takeover.
 class ChannelChecker {
  public:
+  /// Returns the name of a reachable host that holds the unit, if there is one.
+  using HolderLookup = std::function<std::optional<std::string>(UnitKey)>;
+
   ChannelChecker(ChannelConfig config, const LogChecker& log, Violations& violations);
 
   const ChannelConfig& get_config() const { return config_; }
   /// Units must be recorded in sequence order per source and session.
   void record_published_unit(const Unit& unit);
   void record_outcome(ChannelId incarnation, const Unit& unit, UnitOutcome outcome);
+  /// The log of `channel` has a LossRecord with `range`.
+  void record_loss(ChannelId channel, const LostRange& range, const HolderLookup& find_holder);
+  void record_acceptance(ViewerHistory& viewer, ChannelId incarnation) const;
   void record_bundle(ViewerHistory& viewer, const Bundle& bundle);
-  /// `viewer` leaves the incarnation of `replica`, from which it could have got every acknowledged unit.
-  void record_departure(const ViewerHistory& viewer, const SimulatedDisk::Replica& replica);
   bool is_acknowledged(const Unit& unit) const {
     return source_units_.at(UnitKey(unit)).outcome == UnitOutcome::acknowledged;
   }
-  /// Checks each viewer by itself. Call it once the publisher has all outcomes.
-  void check_skipped_units() const;
-  /// Whether every disk of some acknowledged unit of `incarnation` was lost.
-  bool has_lost_unit(ChannelId incarnation) const;
-  /// Call it once every incarnation of the output has been read to its end.
-  void check_output_completeness(size_t output_index) const;
+  /// Whether every disk of some acknowledged unit of `channel` was lost.
+  bool has_lost_unit(ChannelId channel) const;
+  /// The acknowledged units that a LossRecord names.
+  size_t count_lost_units() const;
+  /// Reports the acknowledged units that `viewer` has passed, or has not got before a regular end, and the
+  /// rejected units that it has got.
+  void check_completeness(const ViewerHistory& viewer, bool has_regular_end) const;
 
  private:
   struct SourceUnit {
@@ -58,14 +73,24 @@ class ChannelChecker {
     std::optional<UnitOutcome> outcome;
     /// The incarnation that gave the outcome.
     ChannelId incarnation = ChannelId::none;
+    bool is_in_loss_record = false;
+    /// Of the first LossRecord that names the unit: a host that could have supplied it and its references.
+    std::optional<std::string> holder;
   };
 
-  void record_salvage(size_t output_index, const Bundle& bundle);
-  void check_unit(ViewerHistory& viewer, TrackIndex track, const OutputUnit& output, bool is_first_delivery);
-  void check_timestamp(ViewerHistory& viewer, TrackIndex track, const Unit& unit, const Unit& source);
+  /// Returns true if no viewer has received this bundle before.
+  bool check_bundle_version(const ViewerHistory& viewer, const Bundle& bundle);
+  /// Returns the kind and the cause of the violation if `viewer` lacks the acknowledged `source`.
+  std::optional<Violation> judge_omission(const ViewerHistory& viewer, TrackIndex track,
+                                          const SourceUnit& source) const;
+  void check_track_completeness(const ViewerHistory& viewer, TrackIndex track, bool has_regular_end) const;
+  void check_unit(ViewerHistory& viewer, BundleIndex index, TrackIndex track, const OutputUnit& output,
+                  bool is_first_delivery);
+  void check_order(ViewerHistory& viewer, TrackIndex track, const Unit& unit, const Unit& source);
   void check_content(TrackIndex track, const OutputUnit& output, const SourceUnit& source);
   void check_video(ViewerHistory& viewer, const Bundle& bundle, bool is_first_delivery);
   std::string describe_unit(TrackIndex track, uint64_t sequence) const;
+  static std::string describe_viewer(const ViewerHistory& viewer);
 
   const ChannelConfig config_;
   const LogChecker& log_;
@@ -76,16 +101,14 @@ class ChannelChecker {
   std::vector<uint64_t> track_keys_;
   std::map<UnitKey, SourceUnit> source_units_;
   uint64_t decoder_state_ = 0;
-  /// By incarnation and session.
+  /// By channel and session.
   std::map<std::pair<ChannelId, uint32_t>, Duration> timestamp_offsets_;
+  /// By LogChecker::find_bundle_origin, output and index. Without the bundles that a splice may have trimmed.
   std::map<std::tuple<ChannelId, size_t, BundleIndex>, Bundle> bundles_;
   std::map<std::pair<ChannelId, BundleIndex>, BundleVideo> videos_;
-  /// Output index, track and unit.
-  std::set<std::tuple<size_t, TrackIndex, UnitKey>> deliveries_;
-  std::set<std::tuple<size_t, TrackIndex, UnitKey>> salvaged_units_;
-  std::set<UnitKey> live_salvage_units_;
-  /// That some viewer has passed without getting them.
-  std::set<UnitKey> skipped_units_;
+  /// Likewise by origin, output, track and unit, for the bundles after a lossy takeover.
+  std::map<std::tuple<ChannelId, size_t, TrackIndex, UnitKey>, std::pair<BundleIndex, OutputUnit>>
+      unit_versions_;
 };
 
 /// What the coordinator makes of a request whose stages are too cheap for more lanes than they require.

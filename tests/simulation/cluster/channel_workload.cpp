@@ -7,15 +7,13 @@ namespace {
 
 /// A viewer that has received nothing for this long is not following the live stream.
 constexpr Duration max_healthy_gap = 200ms;
-/// A viewer's gap at a lost quorum is shorter.
-constexpr Duration min_available_time = 2s;
 /// The skew within a bundle.
 constexpr Duration playout_delay_tolerance = max_skew;
 
 }  // namespace
 
 ChannelWorkload::ChannelWorkload(Simulation& simulation, SimulatedCluster& cluster, WorkloadOptions options,
-                                 const LogChecker& log, Violations& violations)
+                                 LogChecker& log, Violations& violations)
     : simulation_(simulation),
       cluster_(cluster),
       options_(std::move(options)),
@@ -26,7 +24,9 @@ ChannelWorkload::ChannelWorkload(Simulation& simulation, SimulatedCluster& clust
                log, violations),
       publisher_host_(simulation.add_host(options_.request.name + ".publisher")),
       viewer_host_(simulation.add_host(options_.request.name + ".viewers")),
+      holders_(simulation, cluster, publisher_host_),
       admission_retry_timer_(publisher_host_.create_timer([this] { start_publisher(); })) {
+  cluster.add_entry_observer(std::bind_front(&ChannelWorkload::handle_entry, this));
   if (options_.start_delay == 0us) {
     start_publisher();
   } else {
@@ -42,12 +42,26 @@ void ChannelWorkload::add_live_viewer() {
 void ChannelWorkload::restart_publisher() {
   if (!generator_) return;
   generator_.reset();
+  holders_.record_publisher_end();
   start_publisher();
+}
+
+size_t ChannelWorkload::count_takeovers() const {
+  size_t count = 0;
+  for (const ChannelId channel : incarnations_) count += log_.count_takeovers(channel);
+  return count;
+}
+
+size_t ChannelWorkload::count_lossy_takeovers() const {
+  size_t count = 0;
+  for (const ChannelId channel : incarnations_) count += log_.count_lossy_takeovers(channel);
+  return count;
 }
 
 bool ChannelWorkload::is_healthy() const {
   return generator_ && std::ranges::all_of(viewers_, [this](const ViewerRecord& record) {
-           if (!record.is_pinned || record.history.incarnation != current_incarnation_ || record.has_expired)
+           if (!record.is_pinned || log_.find_channel(record.history.incarnation) != current_incarnation_ ||
+               record.has_expired)
              return true;
            return record.last_bundle_time &&
                   simulation_.get_time() - *record.last_bundle_time < max_healthy_gap &&
@@ -71,19 +85,20 @@ void ChannelWorkload::check_end_state() {
     violations_.add("stalled_publisher", "name={} has not finished: buffered_size={}", options_.request.name,
                     publisher_->get_buffered_size());
   }
-  std::set<size_t> incomplete_outputs;
-  for (const ViewerRecord& record : viewers_) {
-    if (record.is_pinned && (record.has_expired || !record.is_finished))
-      incomplete_outputs.insert(record.history.output_index);
-    if (record.is_finished) continue;
-    violations_.add(
-        "stalled_viewer", "name={} channel={} output={} is_pinned={} has not finished: next_bundle={}",
-        options_.request.name, to_integer(record.history.incarnation), record.history.output_index,
-        record.is_pinned, record.viewer->get_cursor().value_or(Cursor{}).next_bundle);
+  if (get_outcome_count(UnitOutcome::unknown) > 0 && !lacks_capacity_ && incarnations_.size() == 1) {
+    violations_.add("unknown_outcome",
+                    "name={} has unit_count={} units without an outcome and no final refusal",
+                    options_.request.name, get_outcome_count(UnitOutcome::unknown));
   }
-  checker_.check_skipped_units();
-  for (size_t output_index = 0; output_index < get_config().outputs.size(); ++output_index) {
-    if (!incomplete_outputs.contains(output_index)) checker_.check_output_completeness(output_index);
+  for (const ViewerRecord& record : viewers_) {
+    checker_.check_completeness(record.history, record.is_finished && !record.has_expired);
+    if (record.is_finished) continue;
+    violations_.add("stalled_viewer",
+                    "name={} viewer={} incarnation={} output={} is_pinned={} has not finished: "
+                    "next_bundle={} takeovers={}",
+                    options_.request.name, record.history.viewer_index,
+                    to_integer(record.history.incarnation), record.history.output_index, record.is_pinned,
+                    record.viewer->get_cursor().value_or(Cursor{}).next_bundle, count_takeovers());
   }
 }
 
@@ -98,14 +113,12 @@ void ChannelWorkload::start_publisher() {
               [this](ChannelId incarnation, const std::string& address) {
                 spdlog::debug("publisher accepted: channel={} address={}", to_integer(incarnation), address);
                 handle_accepted(incarnation);
-                service_.record_nodes(Role::ingest, {address.substr(0, address.find(':'))});
+                const std::string ingest_name = address.substr(0, address.find(':'));
+                service_.record_nodes(Role::ingest, {ingest_name});
+                holders_.record_connection(ingest_name);
               },
-          .on_outcome =
-              [this](const Unit& unit, UnitOutcome outcome, std::optional<RejectReason>) {
-                ++outcome_counts_[to_integer(outcome)];
-                checker_.record_outcome(current_incarnation_, unit, outcome);
-                service_.record_outcome(publish_times_.at(UnitKey(unit)), simulation_.get_time());
-              },
+          .on_outcome = [this](const Unit& unit, UnitOutcome outcome,
+                               std::optional<RejectReason>) { handle_outcome(unit, outcome); },
           .on_finished = [this](const std::optional<Error>& error) { handle_publisher_end(error); },
           .on_interrupted =
               [this](const Error& cause) {
@@ -121,7 +134,36 @@ void ChannelWorkload::start_publisher() {
       });
 }
 
+void ChannelWorkload::handle_outcome(const Unit& unit, UnitOutcome outcome) {
+  ++outcome_counts_[to_integer(outcome)];
+  checker_.record_outcome(current_incarnation_, unit, outcome);
+  service_.record_outcome(publish_times_.at(UnitKey(unit)), simulation_.get_time());
+  if (outcome == UnitOutcome::acknowledged) holders_.record_acknowledgement(unit);
+}
+
+void ChannelWorkload::handle_entry(NodeId node, ChannelId channel, LogIndex index, const LogEntry& entry) {
+  const auto* generation = std::get_if<GenerationRecord>(&entry.record);
+  const auto* loss = std::get_if<LossRecord>(&entry.record);
+  if (generation == nullptr && loss == nullptr) return;
+  const SimulatedDisk::Replica& replica = cluster_.find_node(node)->data.disk.replicas.at(channel);
+  if (replica.config.request.name != options_.request.name ||
+      !handled_entries_.emplace(channel, EntryId{entry.term, index}).second)
+    return;
+  if (generation != nullptr) {
+    log_.record_takeover(channel, entry.term, replica.get_last_entry().term, *generation);
+    return holders_.record_takeover(channel);
+  }
+  for (const LostRange& range : loss->ranges)
+    checker_.record_loss(channel, range, std::bind_front(&UnitHolders::find_holder, &holders_));
+}
+
 void ChannelWorkload::handle_accepted(ChannelId incarnation) {
+  if (current_incarnation_ != ChannelId::none && incarnation != current_incarnation_ &&
+      !log_.has_end(current_incarnation_) && get_outcome_count(UnitOutcome::acknowledged) > 0) {
+    violations_.add("forked_broadcast",
+                    "name={} continues in incarnation={}, although incarnation={} has not ended",
+                    options_.request.name, to_integer(incarnation), to_integer(current_incarnation_));
+  }
   if (std::exchange(current_incarnation_, incarnation) == ChannelId::none) {
     service_ = {.name = options_.request.name,
                 .first_incarnation = incarnation,
@@ -136,7 +178,7 @@ void ChannelWorkload::handle_accepted(ChannelId incarnation) {
     generator_.emplace(publisher_host_, rates, options_.source, [this](const Unit& unit) {
       TRACKSPLIT_CHECK(publisher_->publish(unit));
       checker_.record_published_unit(unit);
-      record_node_faults();
+      holders_.sample_faults();
       publish_times_.emplace(UnitKey(unit), simulation_.get_time());
       if (options_.request.playout_delay > 0us)
         capture_times_.emplace(UnitKey(unit), simulation_.get_time() - generator_->get_unit_age());
@@ -158,6 +200,7 @@ void ChannelWorkload::handle_publisher_end(const std::optional<Error>& error) {
     return admission_retry_timer_->start_at(publisher_host_.now() + 200ms);
   }
   is_publisher_finished_ = true;
+  holders_.record_publisher_end();
   generator_.reset();
   if (is_exhausted && (incarnations_.empty() ? options_.may_be_refused : options_.may_be_ended)) {
     lacks_capacity_ = true;
@@ -172,12 +215,12 @@ void ChannelWorkload::handle_publisher_end(const std::optional<Error>& error) {
 
 void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> cursor) {
   ViewerRecord& record = viewers_.emplace_back();
-  record.history.output_index = output_index;
+  const size_t number = viewers_.size() - 1;
+  record.history = {.viewer_index = number, .output_index = output_index, .is_recording = cursor.has_value()};
   record.is_pinned = cursor.has_value();
   record.cursor_time = incarnation_start_time_;
   record.start_time = simulation_.get_time();
-  if (cursor) record.history.enter_incarnation(cursor->incarnation);
-  const size_t number = viewers_.size() - 1;
+  if (cursor) checker_.record_acceptance(record.history, cursor->incarnation);
   record.viewer = std::make_unique<Viewer>(
       viewer_host_,
       ViewerOptions{.addresses = cluster_.list_client_addresses(Role::edge),
@@ -185,16 +228,13 @@ void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> curs
                     .language = get_config().outputs[output_index].language,
                     .cursor = cursor,
                     .pin_incarnation = record.is_pinned,
-                    .wait_for_channel = true,
-                    .accepts_salvage = options_.accepts_salvage},
+                    .wait_for_channel = true},
       Viewer::Handlers{
           .on_accepted =
               [this, &record, number](const WatchAccepted& accepted, const std::string& address) {
                 spdlog::debug("viewer {} accepted: channel={} next_bundle={} address={}", number,
                               to_integer(accepted.cursor.incarnation), accepted.cursor.next_bundle, address);
-                // A live salvage is checked as a part of the incarnation that acknowledged its units.
-                if (accepted.cursor.next_bundle < first_live_salvage_bundle)
-                  enter_incarnation(record, accepted.cursor.incarnation);
+                checker_.record_acceptance(record.history, accepted.cursor.incarnation);
               },
           .on_bundle = [this, &record](const Bundle& bundle) { handle_bundle(record, bundle); },
           .on_interrupted =
@@ -210,7 +250,6 @@ void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> curs
               },
           .on_finished = [this,
                           &record](const std::optional<Error>& error) { handle_viewer_end(record, error); },
-          .on_salvage = [this, &record](const Cursor& salvage) { read_salvage(record, salvage); },
           .on_suspension =
               [this, &record](const ChannelSuspension& suspension) {
                 if (record.is_suspended != suspension.reason.empty()) return;
@@ -218,46 +257,11 @@ void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> curs
                 record.is_suspended = !record.is_suspended;
                 record.notice_time = simulation_.get_time();
               },
+          .on_loss =
+              [&record](const UnitsLost& loss) {
+                std::ranges::copy(loss.ranges, std::back_inserter(record.history.announced_losses));
+              },
       });
-}
-
-void ChannelWorkload::record_node_faults() {
-  for (const SimulatedNode& node : cluster_.get_nodes()) {
-    if (node.process == nullptr || node.host.is_paused() || simulation_.get_network().has_block(node.host))
-      last_fault_times_[node.host.get_name()] = simulation_.get_time();
-  }
-}
-
-bool ChannelWorkload::is_node_available(const SimulatedNode& node) const {
-  // No fault is sampled while a restarted publisher waits to be accepted.
-  if (node.start_time > 0us && simulation_.get_time() - node.start_time <= min_available_time) return false;
-  const auto fault = last_fault_times_.find(node.host.get_name());
-  return fault == last_fault_times_.end() || simulation_.get_time() - fault->second > min_available_time;
-}
-
-void ChannelWorkload::enter_incarnation(ViewerRecord& record, ChannelId incarnation) {
-  const ChannelId previous = record.history.incarnation;
-  record.history.enter_incarnation(incarnation);
-  if (previous == ChannelId::none || previous == incarnation) return;
-  record_node_faults();
-  for (const SimulatedNode& node : cluster_.get_nodes()) {
-    if (!is_node_available(node)) continue;
-    for (const auto& [id, replica] : node.data.disk.replicas) {
-      if (id >= previous && id < incarnation && incarnations_.contains(id))
-        checker_.record_departure(record.history, replica);
-    }
-  }
-}
-
-void ChannelWorkload::read_salvage(ViewerRecord& record, const Cursor& cursor) {
-  record.has_salvage = true;
-  if (cluster_.get_wiped_merger_count() < 2 && !cluster_.has_restart_beside_wipe(cursor.incarnation)) {
-    violations_.add("premature_end", "channel={} ends early, although wiped_merger_count={}",
-                    to_integer(cursor.incarnation), cluster_.get_wiped_merger_count());
-  }
-  if (!record.is_pinned) return;
-  add_viewer(record.history.output_index, cursor);
-  viewers_.back().cursor_time = record.cursor_time;
 }
 
 void ChannelWorkload::record_gap(ViewerRecord& record) const {
@@ -273,7 +277,6 @@ void ChannelWorkload::handle_bundle(ViewerRecord& record, const Bundle& bundle) 
   const Duration time = simulation_.get_time();
   record_gap(record);
   record.last_bundle_time = time;
-  record.end_bundles[record.history.incarnation] = bundle.index + 1;
   for (const OutputUnit& frame : bundle.video.frames) check_playout_delay(frame.unit);
   for (const OutputUnit& packet : bundle.audio.packets) check_playout_delay(packet.unit);
   // A later bundle follows every frame of this one in the log.
@@ -289,11 +292,7 @@ void ChannelWorkload::handle_bundle(ViewerRecord& record, const Bundle& bundle) 
                               std::ranges::any_of(bundle.audio.packets, is_raw) ||
                               std::ranges::any_of(bundle.audio.captions, is_raw);
   ++record.bundle_count;
-  if (bundle.index >= first_live_salvage_bundle) {
-    ++record.salvage_bundle_count;
-  } else if (record.is_last_bundle_raw) {
-    ++record.raw_bundle_count;
-  }
+  if (record.is_last_bundle_raw) ++record.raw_bundle_count;
 }
 
 void ChannelWorkload::check_playout_delay(const Unit& unit) {
@@ -313,28 +312,28 @@ void ChannelWorkload::handle_viewer_end(ViewerRecord& record, const std::optiona
   record.is_finished = true;
   if (!error) return;
   const Cursor cursor = record.viewer->get_cursor().value_or(Cursor{});
+  const ChannelId channel = log_.find_channel(record.history.incarnation);
+  // A publisher that still runs replays the lost units, and a LossRecord names the others.
+  const bool is_end_lost = is_publisher_finished_ && checker_.has_lost_unit(channel);
   record.has_expired = (error->code == ErrorCode::cursor_expired &&
-                        (may_have_expired(record.cursor_time) || is_bundle_lost(cursor) ||
-                         reports_lost_units(record, cursor, *error))) ||
+                        (may_have_expired(record.cursor_time) || is_bundle_lost(cursor) || is_end_lost ||
+                         log_.may_diverge(channel))) ||
                        (error->code == ErrorCode::unknown_channel && may_channel_be_removed());
   if (record.has_expired) return;
-  violations_.add("viewer_failed", "name={} channel={} is_pinned={} code={} message={}",
-                  options_.request.name, to_integer(record.history.incarnation), record.is_pinned,
-                  to_integer(error->code), error->message);
-}
-
-bool ChannelWorkload::reports_lost_units(const ViewerRecord& record, const Cursor& cursor,
-                                         const Error& error) const {
-  const ChannelId incarnation = record.history.incarnation;
-  return (error.message.starts_with("the rest of") &&
-          (checker_.has_lost_unit(incarnation) || is_end_lost(cursor, record.has_salvage))) ||
-         (error.message.starts_with("the log of") && log_.may_diverge(incarnation));
+  violations_.add("viewer_failed",
+                  "name={} viewer={} incarnation={} next_bundle={} is_pinned={} code={} message={}",
+                  options_.request.name, record.history.viewer_index, to_integer(record.history.incarnation),
+                  cursor.next_bundle, record.is_pinned, to_integer(error->code), error->message);
 }
 
 bool ChannelWorkload::is_bundle_lost(const Cursor& cursor) const {
+  const ChannelId channel = log_.find_channel(cursor.incarnation);
+  const bool has_lossy_takeover = log_.count_lossy_takeovers(channel) > 0;
   const auto can_replay = [&](const SimulatedNode& node) {
-    const auto found = node.data.disk.replicas.find(cursor.incarnation);
-    if (found == node.data.disk.replicas.end()) return false;
+    const auto found = node.data.disk.replicas.find(channel);
+    if (found == node.data.disk.replicas.end() ||
+        (has_lossy_takeover && !holders_.is_reachable(node.host.get_name())))
+      return false;
     const SimulatedDisk::Replica& replica = found->second;
     return replica.find_entry(LogIndex{1}) != nullptr ||
            std::ranges::any_of(replica.entries, [&](const LogEntry& entry) {
@@ -343,31 +342,8 @@ bool ChannelWorkload::is_bundle_lost(const Cursor& cursor) const {
                     checkpoint->replay_from >= replica.get_first_index();
            });
   };
-  return cluster_.count_wiped_replicas(cursor.incarnation) >= 2 &&
+  return (cluster_.count_wiped_replicas(channel) >= 2 || has_lossy_takeover) &&
          std::ranges::none_of(cluster_.get_nodes(), can_replay);
-}
-
-bool ChannelWorkload::is_end_lost(const Cursor& cursor, bool has_salvage) const {
-  const auto has_more = [&](const SimulatedNode& node, const ChannelEntry& channel) {
-    const auto found = node.data.disk.replicas.find(channel.id);
-    if (found == node.data.disk.replicas.end()) return false;
-    // A copy may not know that its latest checkpoint is committed. Its salvage then has those units.
-    const auto later_count = std::ranges::count_if(found->second.entries, [&](const LogEntry& entry) {
-      const auto* checkpoint = std::get_if<CheckpointRecord>(&entry.record);
-      return checkpoint != nullptr && checkpoint->next_bundle > cursor.next_bundle;
-    });
-    return later_count > (has_salvage ? 1 : 0) ||
-           found->second.get_last_entry() >= EntryId{channel.final_term, channel.final_index};
-  };
-  return cluster_.count_wiped_replicas(cursor.incarnation) >= 2 &&
-         std::ranges::any_of(cluster_.get_nodes(), [&](const SimulatedNode& observer) {
-           const ChannelEntry* entry = observer.process && observer.process->directory
-                                           ? observer.process->directory->find_channel(cursor.incarnation)
-                                           : nullptr;
-           return entry != nullptr && entry->has_lost_majority &&
-                  std::ranges::none_of(cluster_.get_nodes(),
-                                       [&](const SimulatedNode& node) { return has_more(node, *entry); });
-         });
 }
 
 bool ChannelWorkload::may_have_expired(Duration start_time) const {

@@ -5,6 +5,7 @@
 #include "simulation/cluster/channel_checker.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "simulation/cluster/source_generator.h"
+#include "simulation/cluster/unit_holders.h"
 
 namespace tracksplit {
 
@@ -22,12 +23,10 @@ struct WorkloadOptions {
   bool has_live_viewer = false;
   /// The publisher connects as the RTMP and SRT gateway does.
   bool is_backup = false;
-  /// See ViewerOptions.
-  bool accepts_salvage = true;
 };
 
 /// The publisher and viewers of one channel. Every incarnation gets one viewer per output that reads it from
-/// its first bundle to its end; further viewers join the live stream.
+/// its first bundle to its end, through all takeovers; further viewers join the live stream.
 class ChannelWorkload {
  public:
   struct ViewerRecord {
@@ -36,7 +35,6 @@ class ChannelWorkload {
     bool is_finished = false;
     /// Retention removed bundles before the viewer read them.
     bool has_expired = false;
-    bool has_salvage = false;
     bool is_last_bundle_raw = false;
     /// No bundle at or after the viewer's cursor was logged before this time.
     Duration cursor_time{};
@@ -51,16 +49,12 @@ class ChannelWorkload {
     Duration longest_delay{};
     Duration start_time{};
     uint64_t bundle_count = 0;
-    /// Apart from those of a live salvage.
     uint64_t raw_bundle_count = 0;
-    uint64_t salvage_bundle_count = 0;
-    /// By incarnation, after the last bundle that the viewer has received.
-    std::map<ChannelId, BundleIndex> end_bundles;
     std::unique_ptr<Viewer> viewer;
   };
 
-  ChannelWorkload(Simulation& simulation, SimulatedCluster& cluster, WorkloadOptions options,
-                  const LogChecker& log, Violations& violations);
+  ChannelWorkload(Simulation& simulation, SimulatedCluster& cluster, WorkloadOptions options, LogChecker& log,
+                  Violations& violations);
 
   SimulatedRuntime& get_publisher_host() { return publisher_host_; }
   SimulatedRuntime& get_viewer_host() { return viewer_host_; }
@@ -68,6 +62,11 @@ class ChannelWorkload {
   const ChannelConfig& get_config() const { return checker_.get_config(); }
   ChannelId get_current_incarnation() const { return current_incarnation_; }
   size_t get_incarnation_count() const { return incarnations_.size(); }
+  /// Over all incarnations.
+  size_t count_takeovers() const;
+  size_t count_lossy_takeovers() const;
+  /// The acknowledged units that a LossRecord names.
+  size_t count_lost_units() const { return checker_.count_lost_units(); }
   uint32_t get_session_count() const { return session_count_; }
   const std::deque<ViewerRecord>& get_viewers() const { return viewers_; }
   uint64_t get_outcome_count(UnitOutcome outcome) const { return outcome_counts_[to_integer(outcome)]; }
@@ -81,6 +80,8 @@ class ChannelWorkload {
   SourceGenerator& get_generator() { return generator_.value(); }
 
   void add_live_viewer();
+  /// A further pinned viewer, which reads the first output of the current incarnation from its first bundle.
+  void add_recording_viewer() { add_viewer(0, Cursor{current_incarnation_, 0}); }
   /// Like an encoder that restarts: a new session begins at its first timestamp and at sequence zero.
   void restart_publisher();
   /// True if every output of the latest incarnation delivers processed bundles now.
@@ -94,7 +95,7 @@ class ChannelWorkload {
   bool is_refused() const { return lacks_capacity_ && incarnations_.empty(); }
   bool is_publisher_finished() const { return is_publisher_finished_; }
   bool is_finished() const;
-  /// Reports the clients that have not finished, or else the units that are missing from an output.
+  /// Reports the clients that have not finished, and the units that a viewer lacks.
   void check_end_state();
 
  private:
@@ -102,21 +103,15 @@ class ChannelWorkload {
   void handle_accepted(ChannelId incarnation);
   void handle_publisher_end(const std::optional<Error>& error);
   void add_viewer(size_t output_index, std::optional<Cursor> cursor);
-  void record_node_faults();
-  /// The node has run, unpaused and with all its links, since before the last possible loss of a quorum.
-  bool is_node_available(const SimulatedNode& node) const;
-  void enter_incarnation(ViewerRecord& record, ChannelId incarnation);
-  void read_salvage(ViewerRecord& record, const Cursor& cursor);
+  void handle_outcome(const Unit& unit, UnitOutcome outcome);
+  void handle_entry(NodeId node, ChannelId channel, LogIndex index, const LogEntry& entry);
   void record_gap(ViewerRecord& record) const;
   void handle_bundle(ViewerRecord& record, const Bundle& bundle);
   void check_playout_delay(const Unit& unit);
   void handle_viewer_end(ViewerRecord& record, const std::optional<Error>& error);
-  /// `error` names a truncated or rolled-back log, and the incarnation has really lost committed entries.
-  bool reports_lost_units(const ViewerRecord& record, const Cursor& cursor, const Error& error) const;
-  /// Every disk that held the bundle was wiped before a new member had fetched it.
+  /// Two disks were wiped or a takeover was lossy, and no reachable replica can replay the bundle at
+  /// `cursor`.
   bool is_bundle_lost(const Cursor& cursor) const;
-  /// Two disks were wiped, none has the log's final entry, and `cursor` is at the end of what they have.
-  bool is_end_lost(const Cursor& cursor, bool has_salvage) const;
   /// True if the retention time has passed since `start_time` on the fastest clock of the cluster.
   bool may_have_expired(Duration start_time) const;
   bool may_channel_be_removed() const { return stream_end_time_ && may_have_expired(*stream_end_time_); }
@@ -124,11 +119,12 @@ class ChannelWorkload {
   Simulation& simulation_;
   SimulatedCluster& cluster_;
   const WorkloadOptions options_;
-  const LogChecker& log_;
+  LogChecker& log_;
   Violations& violations_;
   ChannelChecker checker_;
   SimulatedRuntime& publisher_host_;
   SimulatedRuntime& viewer_host_;
+  UnitHolders holders_;
 
   std::unique_ptr<Publisher> publisher_;
   std::unique_ptr<Timer> admission_retry_timer_;
@@ -146,8 +142,8 @@ class ChannelWorkload {
   bool is_publisher_finished_ = false;
   bool lacks_capacity_ = false;
   std::deque<ViewerRecord> viewers_;
-  /// By host name, as sampled with each published unit.
-  std::map<std::string, Duration> last_fault_times_;
+  /// The GenerationRecords and LossRecords that some disk has synced.
+  std::set<std::pair<ChannelId, EntryId>> handled_entries_;
 };
 
 }  // namespace tracksplit

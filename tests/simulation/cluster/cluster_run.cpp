@@ -142,6 +142,9 @@ RunStatistics ClusterRun::get_statistics() const {
     statistics["suspended_channels"] += workload.get_service().suspensions.empty() ? 0 : 1;
     statistics["suspended_ms"] += workload.get_service().get_suspended_time() / 1ms;
     statistics["incarnations"] += workload.get_incarnation_count();
+    statistics["takeovers"] += workload.count_takeovers();
+    statistics["lossy_takeovers"] += workload.count_lossy_takeovers();
+    statistics["lost_units"] += workload.count_lost_units();
     statistics["sessions"] += workload.get_session_count();
     statistics["acknowledged_units"] += workload.get_outcome_count(UnitOutcome::acknowledged);
     statistics["rejected_units"] += workload.get_outcome_count(UnitOutcome::rejected);
@@ -149,7 +152,7 @@ RunStatistics ClusterRun::get_statistics() const {
     for (const auto& viewer : workload.get_viewers()) {
       statistics["viewers"] += 1;
       statistics["viewers_of_truncated_logs"] +=
-          log_checker_.has_lost_entries(viewer.history.incarnation) ? 1 : 0;
+          log_checker_.has_lost_entries(log_checker_.find_channel(viewer.history.incarnation)) ? 1 : 0;
       statistics["expired_viewers"] += viewer.has_expired ? 1 : 0;
       statistics["bundles"] += viewer.bundle_count;
       statistics["raw_bundles"] += viewer.raw_bundle_count;

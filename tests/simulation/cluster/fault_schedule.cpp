@@ -169,7 +169,7 @@ void FaultSchedule::fill_disk(SimulatedNode& node) {
 void FaultSchedule::replace_node(SimulatedNode& node) {
   SimulatedCluster::cut_power(node);
   cluster_.wipe_node(node);
-  // A successor under the same name tells the coordinator that the old disk is lost. Without that, a log that
+  // A new node under the same name tells the coordinator that the old disk is lost. Without that, a log that
   // has lost its majority would wait for the lost timeout, far beyond the end of the run.
   node.is_retired =
       node.role == Role::merger && !options_.exceeds_durability_promise && random_.draw_boolean(0.7);
@@ -180,14 +180,14 @@ void FaultSchedule::replace_node(SimulatedNode& node) {
   });
 }
 
-std::vector<SimulatedNode*> FaultSchedule::choose_replica_pair() {
+std::vector<SimulatedNode*> FaultSchedule::choose_replicas() {
   const ChannelId channel = random_.draw_element(workloads_).get_current_incarnation();
   std::vector<SimulatedNode*> mergers = cluster_.list_nodes(Role::merger);
   std::erase_if(mergers, [&](const SimulatedNode* node) {
     return busy_hosts_.contains(node->host.get_name()) || !node->data.disk.replicas.contains(channel);
   });
   random_.shuffle(mergers);
-  mergers.resize(mergers.size() < 2 ? 0 : 2);
+  mergers.resize(mergers.size() < options_.failed_replica_count ? 0 : options_.failed_replica_count);
   return mergers;
 }
 
@@ -195,11 +195,11 @@ void FaultSchedule::inject_double_failure() {
   using enum FaultKind;
   constexpr std::array kinds{replace, replace, kill, power_loss, pause, slow_disk, full_disk};
   const FaultKind kind = random_.draw_element(kinds);
-  for (SimulatedNode* node : choose_replica_pair()) inject_node_fault(kind, *node);
+  for (SimulatedNode* node : choose_replicas()) inject_node_fault(kind, *node);
 }
 
 void FaultSchedule::inject_majority_partition() {
-  std::vector<SimulatedNode*> side = choose_replica_pair();
+  std::vector<SimulatedNode*> side = choose_replicas();
   for (const Role role : {Role::edge, Role::video_processor, Role::audio_processor})
     side.push_back(choose_node(role));
   if (random_.draw_boolean(0.5)) side.push_back(choose_node(Role::ingest));

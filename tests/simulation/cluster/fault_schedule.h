@@ -44,6 +44,8 @@ struct FaultOptions {
   double trigger_probability = 0;
   /// Wipes any merger, which may destroy both copies of a unit, as long as some part of each log remains.
   bool exceeds_durability_promise = false;
+  /// Of a double_failure and a majority_partition.
+  size_t failed_replica_count = 2;
   /// The least time between the starts of two faults in a role.
   std::map<Role, Duration> min_intervals;
 };
@@ -73,8 +75,8 @@ class FaultSchedule {
   void inject_node_fault(FaultKind kind, SimulatedNode& node);
   void fill_disk(SimulatedNode& node);
   void replace_node(SimulatedNode& node);
-  /// Returns two mergers without a fault that hold the same channel, or none.
-  std::vector<SimulatedNode*> choose_replica_pair();
+  /// Returns `failed_replica_count` mergers without a fault that hold the same channel, or none.
+  std::vector<SimulatedNode*> choose_replicas();
   void inject_double_failure();
   void inject_majority_partition();
   bool holds_last_copy(const SimulatedNode& node) const;

@@ -28,10 +28,11 @@ void LogChecker::record_synced_entry(NodeId node, ChannelId channel, LogIndex in
   if (found->second.first_node != node) record.last_durable_entry = std::max(record.last_durable_entry, id);
   if (is_new) {
     if (const auto* unit = std::get_if<UnitRecord>(&entry.record)) {
-      record.units.emplace(UnitKey(unit->unit), UnitCopy{unit->position, id});
+      record.units.emplace(UnitKey(unit->unit), UnitCopy{unit->position, unit->unit.timestamp, id});
     } else if (const auto* decision = std::get_if<DecisionRecord>(&entry.record)) {
       record.decisions[{decision->track, decision->position, decision->epoch}].push_back(id);
     }
+    record.has_end |= std::holds_alternative<EndRecord>(entry.record);
     check_epochs(channel, index, entry);
     return;
   }
@@ -51,6 +52,48 @@ void LogChecker::record_disk_loss(ChannelId channel, EntryId surviving_end) {
   for (const auto& [key, copy] : record.units) {
     if (copy.entry > surviving_end && record.is_replicated(copy.entry)) record.lost_units.insert(key);
   }
+}
+
+void LogChecker::record_takeover(ChannelId channel, Term term, Term previous_term,
+                                 const GenerationRecord& record) {
+  std::map<Term, ChannelId>& incarnations = channels_[channel].incarnations;
+  const auto next = incarnations.upper_bound(previous_term);
+  const ChannelId parent = next == incarnations.begin() ? channel : std::prev(next)->second;
+  incarnations[term] = record.is_lossless ? parent : record.cut.generation;
+  if (record.is_lossless) return;
+  ++channels_[channel].lossy_takeover_count;
+  generations_[record.cut.generation] = {channel, parent, record.cut.shared_bundle_ends};
+}
+
+ChannelId LogChecker::find_channel(ChannelId incarnation) const {
+  const auto found = generations_.find(incarnation);
+  return found == generations_.end() ? incarnation : found->second.channel;
+}
+
+ChannelId LogChecker::find_bundle_origin(ChannelId incarnation, size_t output_index,
+                                         BundleIndex index) const {
+  const auto found = generations_.find(incarnation);
+  if (found == generations_.end()) return incarnation;
+  const std::vector<BundleIndex>& ends = found->second.shared_bundle_ends;
+  const bool is_shared = output_index < ends.size() && index < ends[output_index];
+  return is_shared ? find_bundle_origin(found->second.parent, output_index, index) : incarnation;
+}
+
+size_t LogChecker::count_takeovers(ChannelId channel) const {
+  return channels_.contains(channel) ? channels_.at(channel).incarnations.size() : 0;
+}
+
+size_t LogChecker::count_lossy_takeovers(ChannelId channel) const {
+  return channels_.contains(channel) ? channels_.at(channel).lossy_takeover_count : 0;
+}
+
+std::optional<SourceTime> LogChecker::find_timestamp(ChannelId channel, UnitKey unit) const {
+  if (!channels_.contains(channel)) return std::nullopt;
+  const ChannelRecord& record = channels_.at(channel);
+  for (auto [item, end] = record.units.equal_range(unit); item != end; ++item) {
+    if (record.is_replicated(item->second.entry)) return item->second.timestamp;
+  }
+  return std::nullopt;
 }
 
 // The entries of one term first become durable in index order, because every disk holds a prefix of them.

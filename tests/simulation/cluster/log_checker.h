@@ -22,7 +22,8 @@ struct UnitKey {
 };
 
 /// Watches every entry that becomes durable on any disk. It checks that each term has one log and that each
-/// decision carries its track's current epoch, and it knows what has reached two disks.
+/// decision carries its track's current epoch. It knows what has reached two disks, and what the generations
+/// of a log have in common.
 class LogChecker {
  public:
   explicit LogChecker(Violations& violations) : violations_(violations) {}
@@ -31,6 +32,20 @@ class LogChecker {
   /// One of several disks of `channel` is lost, and no other has a log that ends after `surviving_end`.
   void record_disk_loss(ChannelId channel, EntryId surviving_end);
   void record_rollback() { has_rollback_ = true; }
+  /// `record` is the first entry of `term`, and follows an entry of `previous_term`.
+  void record_takeover(ChannelId channel, Term term, Term previous_term, const GenerationRecord& record);
+
+  /// Returns the channel that clients know as `incarnation`, which is its own id or that of a generation.
+  ChannelId find_channel(ChannelId incarnation) const;
+  /// Returns the earliest generation whose bundle at `index` must equal that of `incarnation`.
+  ChannelId find_bundle_origin(ChannelId incarnation, size_t output_index, BundleIndex index) const;
+  size_t count_takeovers(ChannelId channel) const;
+  size_t count_lossy_takeovers(ChannelId channel) const;
+  bool has_end(ChannelId channel) const {
+    return channels_.contains(channel) && channels_.at(channel).has_end;
+  }
+  /// Returns the timestamp, with its session's offset, under which `unit` first reached two disks.
+  std::optional<SourceTime> find_timestamp(ChannelId channel, UnitKey unit) const;
 
   /// Whether every disk that held some possibly committed entry was lost, which the guarantees exclude.
   bool has_lost_entries(ChannelId channel) const;
@@ -50,7 +65,14 @@ class LogChecker {
   };
   struct UnitCopy {
     Position position{};
+    SourceTime timestamp;
     EntryId entry;
+  };
+  struct LossyGeneration {
+    ChannelId channel = ChannelId::none;
+    /// The incarnation under which viewers knew the log that it has adopted.
+    ChannelId parent = ChannelId::none;
+    std::vector<BundleIndex> shared_bundle_ends;
   };
   struct ChannelRecord {
     std::map<Term, std::map<LogIndex, EntryRecord>> terms;
@@ -62,6 +84,10 @@ class LogChecker {
     EntryId last_durable_entry;
     std::set<UnitKey> lost_units;
     bool has_lost_entries = false;
+    bool has_end = false;
+    /// By the first term of each takeover: the incarnation that viewers get from then on.
+    std::map<Term, ChannelId> incarnations;
+    size_t lossy_takeover_count = 0;
 
     bool is_replicated(EntryId entry) const { return terms.at(entry.term).at(entry.index).is_replicated; }
   };
@@ -71,6 +97,7 @@ class LogChecker {
   Violations& violations_;
   bool has_rollback_ = false;
   std::map<ChannelId, ChannelRecord> channels_;
+  std::map<ChannelId, LossyGeneration> generations_;
 };
 
 }  // namespace tracksplit

@@ -301,8 +301,6 @@ RunPlan create_sentence_plan(uint64_t seed) {
       make_synthetic_pipeline({draw_stage(0), draw_stage(0.3), draw_stage(0.3), draw_stage(1)})};
   // The output's delay adds to the retention.
   if (plan.forbids_stalls) plan.cluster.disk.capacity *= 2;
-  // A copy that has not seen the undecided sentences arrive holds their salvage for longer than the delay.
-  plan.forbids_stalls = plan.profile == churn;
   return plan;
 }
 
@@ -320,11 +318,9 @@ RunPlan create_playout_delay_plan(uint64_t seed) {
   return plan;
 }
 
-RunPlan create_plain_viewer_plan(uint64_t seed) {
-  using enum FaultProfile;
-  Random random(seed);
-  RunPlan plan = create_run_plan(seed, draw_one_of(random, {mergers, mixed, disk_losses, double_failures}));
-  for (WorkloadOptions& workload : plan.workloads) workload.accepts_salvage = false;
+RunPlan create_triple_failure_plan(uint64_t seed) {
+  RunPlan plan = create_run_plan(seed, FaultProfile::double_failures);
+  plan.faults.failed_replica_count = 3;
   return plan;
 }
 
@@ -333,7 +329,7 @@ RunPlan create_plain_viewer_plan(uint64_t seed) {
 RunPlan create_run_plan(uint64_t seed, std::optional<FaultProfile> profile) {
   if (profile == FaultProfile::sentences) return create_sentence_plan(seed);
   if (profile == FaultProfile::playout_delays) return create_playout_delay_plan(seed);
-  if (profile == FaultProfile::plain_viewers) return create_plain_viewer_plan(seed);
+  if (profile == FaultProfile::triple_failures) return create_triple_failure_plan(seed);
   Random random(~seed);
   using enum FaultProfile;
   RunPlan plan{.seed = seed,

@@ -31,15 +31,15 @@ enum class FaultProfile : uint8_t {
   sentences,
   /// A run of another profile whose channels have a playout delay of 8 or 20 s.
   playout_delays,
-  /// A run of another profile whose viewers accept no skip of the bundle index.
-  plain_viewers,
+  /// A run of `double_failures` in which all three replicas get the fault.
+  triple_failures,
 };
 
 /// Indexed by FaultProfile.
 inline constexpr std::array<std::string_view, 12> fault_profile_names{
     "processors",           "mergers",   "mixed",           "disk_losses",
     "wipes_and_rollbacks",  "churn",     "double_failures", "shortages",
-    "shortages_and_faults", "sentences", "playout_delays",  "plain_viewers"};
+    "shortages_and_faults", "sentences", "playout_delays",  "triple_failures"};
 
 /// Everything about a run that its seed decides in advance.
 struct RunPlan {

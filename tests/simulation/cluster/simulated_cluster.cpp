@@ -66,8 +66,6 @@ SimulatedNode& SimulatedCluster::add_node(Role role, std::optional<size_t> zone_
 
 void SimulatedCluster::start_node(SimulatedNode& node) {
   if (!node.host.has_power()) node.host.restore_power();
-  if (node.role == Role::merger)
-    restart_overlaps_.record_start(node.data.id, list_merger_disks(), simulation_.get_time());
   node.process = std::make_unique<SimulatedProcess>();
   node.start_time = simulation_.get_time();
   if (node.role != Role::coordinator) {
@@ -112,19 +110,9 @@ void SimulatedCluster::roll_back_node(SimulatedNode& node, const SimulatedData& 
 void SimulatedCluster::wipe_node(SimulatedNode& node) {
   if (disk_loss_observer_) disk_loss_observer_(node, false);
   if (!is_repair_required_) {
-    if (node.role == Role::merger && node.data.id != NodeId::none) {
-      ++wiped_merger_count_;
-      restart_overlaps_.record_wipe(node.data.id, list_merger_disks(), simulation_.get_time());
-    }
     for (const auto& [channel, replica] : node.data.disk.replicas) wiped_replicas_.insert(channel);
   }
   node.data = {.id = NodeId{simulation_.get_random().generate() | 1}};
-}
-
-RestartOverlaps::Disks SimulatedCluster::list_merger_disks() {
-  RestartOverlaps::Disks disks;
-  for (const SimulatedNode* merger : list_nodes(Role::merger)) disks[merger->data.id] = &merger->data.disk;
-  return disks;
 }
 
 SimulatedNode& SimulatedCluster::create_node(Role role, std::optional<size_t> zone_index) {
@@ -164,7 +152,6 @@ std::unique_ptr<Service> SimulatedCluster::create_service(SimulatedNode& node, S
       process.log_store.emplace(host, node.data.disk, options_.disk);
       process.log_store->set_entry_observer(
           [this, id = node.data.id](ChannelId channel, LogIndex index, const LogEntry& entry) {
-            restart_overlaps_.record_entry(id, channel);
             for (const EntryObserver& observer : entry_observers_) observer(id, channel, index, entry);
           });
       return std::make_unique<Merger>(host, *process.directory, *process.log_store,

@@ -5,7 +5,6 @@
 #include "channel/lease/duplicate_selection.h"
 #include "roles/coordinator/cluster_policy.h"
 #include "roles/edge/edge_options.h"
-#include "simulation/cluster/restart_overlaps.h"
 #include "simulation/memory_store.h"
 #include "simulation/simulated_executor.h"
 #include "simulation/simulated_log_store.h"
@@ -95,11 +94,9 @@ class SimulatedCluster {
   }
 
   /// For a run that leaves time for a repair between faults. Its wipes are not counted, so that no number of
-  /// them excuses a salvage or a lost bundle.
+  /// them excuses a lost bundle.
   void require_repair_between_wipes() { is_repair_required_ = true; }
-  size_t get_wiped_merger_count() const { return wiped_merger_count_; }
   size_t count_wiped_replicas(ChannelId channel) const { return wiped_replicas_.count(channel); }
-  bool has_restart_beside_wipe(ChannelId channel) const { return restart_overlaps_.has_overlap(channel); }
 
   /// Creates and starts a node, by default in the next zone of its role.
   SimulatedNode& add_node(Role role, std::optional<size_t> zone_index = std::nullopt);
@@ -117,7 +114,6 @@ class SimulatedCluster {
 
  private:
   SimulatedNode& create_node(Role role, std::optional<size_t> zone_index = std::nullopt);
-  RestartOverlaps::Disks list_merger_disks();
   std::unique_ptr<Service> create_service(SimulatedNode& node, SimulatedProcess& process);
 
   Simulation& simulation_;
@@ -127,9 +123,7 @@ class SimulatedCluster {
   std::vector<EntryObserver> entry_observers_;
   std::function<void(const SimulatedNode&, bool is_rollback)> disk_loss_observer_;
   bool is_repair_required_ = false;
-  size_t wiped_merger_count_ = 0;
   std::multiset<ChannelId> wiped_replicas_;
-  RestartOverlaps restart_overlaps_;
   std::deque<SimulatedNode> nodes_;
 };
 

@@ -9,11 +9,11 @@ add_test(NAME simulation.extended_seeds COMMAND simulate --first-seed 1001 --see
 add_test(NAME simulation.churn_seeds COMMAND simulate --profile churn --seed-count 20)
 add_test(NAME simulation.double_failure_seeds COMMAND simulate --profile double_failures --seed-count 20)
 add_test(NAME simulation.shortage_fault_seeds COMMAND simulate --profile shortages_and_faults --seed-count 12)
-# A viewer resumes inside the tail of its live salvage.
-add_test(NAME simulation.salvage_tail_seed COMMAND simulate --profile shortages_and_faults --first-seed 3101442 --seed-count 1)
+# A viewer reconnects while its channel has no quorum.
+add_test(NAME simulation.reconnect_without_quorum_seed COMMAND simulate --profile shortages_and_faults --first-seed 3101442 --seed-count 1)
 add_test(NAME simulation.sentence_seeds COMMAND simulate --profile sentences --seed-count 16)
 add_test(NAME simulation.playout_delay_seeds COMMAND simulate --profile playout_delays --seed-count 12)
-add_test(NAME simulation.plain_viewer_seeds COMMAND simulate --profile plain_viewers --seed-count 24)
+add_test(NAME simulation.triple_failure_seeds COMMAND simulate --profile triple_failures --seed-count 24)
 # Unlike the real runs of these scenarios, they do not depend on what the machine does with a CPU quota.
 foreach(name starved_ingests starved_mergers)
   add_test(NAME simulation.${name} COMMAND simulate --scenario ${PROJECT_SOURCE_DIR}/scenarios/${name}.toml --scale 1
@@ -23,5 +23,5 @@ endforeach()
 # COST starts them first: under the sanitizers they are the longest tests.
 set_tests_properties(simulation.seeds simulation.extended_seeds simulation.churn_seeds
                      simulation.double_failure_seeds simulation.shortage_fault_seeds simulation.sentence_seeds
-                     simulation.playout_delay_seeds simulation.plain_viewer_seeds
+                     simulation.playout_delay_seeds simulation.triple_failure_seeds
                      PROPERTIES TIMEOUT 1800 PROCESSORS 2 COST 100)

@@ -5,8 +5,9 @@
 namespace tracksplit {
 namespace {
 
-/// Publishes a second channel without the client library, so that it chooses each session's requests.
-class TimelineHandoverTest : public ScriptedRunTest {
+/// Publishes a second channel without the client library, so that it chooses each session's requests. Like
+/// a client of release 0.4.0, it replays nothing.
+class TakeoverTimelineTest : public ScriptedRunTest {
  protected:
   /// One connection, which sends an audio packet on request.
   struct Client {
@@ -16,10 +17,9 @@ class TimelineHandoverTest : public ScriptedRunTest {
     std::optional<ErrorCode> error;
   };
 
-  TimelineHandoverTest() { plan.cluster.node_counts[Role::merger] = 5; }
+  TakeoverTimelineTest() { plan.cluster.node_counts[Role::merger] = 5; }
 
-  Client& connect_client(const PublisherSession& session, ChannelId lost_incarnation = ChannelId::none,
-                         bool is_backup = false) {
+  Client& connect_client(const PublisherSession& session, bool is_backup = false) {
     const std::vector<SimulatedNode*> ingests = get_cluster().list_nodes(Role::ingest);
     Client& client = clients.emplace_back(Client{get_workload().get_viewer_host().connect(
         (is_backup ? ingests.back() : ingests.front())->get_client_address())});
@@ -36,8 +36,7 @@ class TimelineHandoverTest : public ScriptedRunTest {
     if (is_backup) client.connection->send(PublishAsBackup{});
     client.connection->send(PublishRequest{
         .channel = {.name = "talk", .rates = {.audio = {20ms, 16}}, .playout_delay = playout_delay},
-        .session = session,
-        .lost_incarnation = lost_incarnation});
+        .session = session});
     EXPECT_TRUE(
         run->get_simulation().run_until([&] { return is_backup || client.accepted || client.error; }, 10s));
     return client;
@@ -59,7 +58,7 @@ class TimelineHandoverTest : public ScriptedRunTest {
   void publish_first_session() {
     start_run();
     Client& client = connect_client({.id = 1});
-    incarnation = client.accepted.value().incarnation;
+    watch_channel(client);
     send_packets(client, 0, 0s);
     client.connection.reset();
   }
@@ -78,14 +77,53 @@ class TimelineHandoverTest : public ScriptedRunTest {
       SimulatedCluster::kill_node(*get_cluster().find_node(id));
   }
 
-  Client& continue_session(uint64_t id, Duration offset = 0s) {
-    return connect_client(
-        {.id = id, .attempt = 2, .first_sequence = {0, packet_count}, .timestamp_offset = offset},
-        incarnation);
+  Client& continue_session(uint64_t id) {
+    return connect_client({.id = id, .attempt = 2, .resumed_incarnation = incarnation});
+  }
+
+  /// Takes the incarnation from `client`, and starts a viewer whose timestamps must never go back.
+  void watch_channel(const Client& client) {
+    incarnation = client.accepted.value().incarnation;
+    viewer.emplace(
+        get_workload().get_viewer_host(),
+        ViewerOptions{.addresses = get_cluster().list_client_addresses(Role::edge),
+                      .channel = "talk",
+                      .cursor = Cursor{incarnation, 0}},
+        Viewer::Handlers{.on_bundle = [this](const Bundle& bundle) {
+          for (const OutputUnit& packet : bundle.audio.packets) {
+            EXPECT_TRUE(release_times.empty() || release_times.rbegin()->first < packet.unit.timestamp);
+            release_times.emplace(packet.unit.timestamp, run->get_simulation().get_time());
+          }
+        }});
+  }
+
+  /// Continues session 1, whose further packets must all be acknowledged and reach the viewer.
+  const Client& expect_continuation() {
+    const Client& client = continue_session(1);
+    send_packets(client, packet_count, 2s);
+    expect_second_packets(client);
+    return client;
+  }
+
+  void expect_second_packets(const Client& client) {
+    EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
+    for (uint64_t index = 0; index < packet_count - 10; ++index) {
+      ASSERT_TRUE(release_times.contains(SourceTime(2s + 20ms * index + client.progress.timestamp_offset)))
+          << "index=" << index;
+    }
+  }
+
+  /// Session 2 has replaced session 1 and sent the timestamps from 2 s on, and the log has lost that.
+  void expect_refusal_or_floor() {
+    const Client& client = continue_session(1);
+    if (client.error == ErrorCode::replaced) return;
+    send_packets(client, packet_count, 2s);
+    expect_second_packets(client);
+    EXPECT_GT(client.progress.timestamp_offset, timeline_reservation);
   }
 
   /// Session 2 takes over while no coordinator runs, and then `merger_count` replicas fail.
-  void lose_unreported_takeover(size_t merger_count, bool is_last_replica_outdated = false) {
+  void lose_unreported_session(size_t merger_count, bool is_last_replica_outdated = false) {
     publish_first_session();
     SimulatedNode& coordinator = *get_cluster().list_nodes(Role::coordinator).front();
     SimulatedCluster::kill_node(coordinator);
@@ -106,7 +144,7 @@ class TimelineHandoverTest : public ScriptedRunTest {
   void interrupt_session_without_coordinator(bool is_last_replica_outdated) {
     start_run();
     Client& client = connect_client({.id = 1});
-    incarnation = client.accepted.value().incarnation;
+    watch_channel(client);
     const std::vector<NodeId> replicas = list_replica_ids();
     SimulatedNode& coordinator = *get_cluster().list_nodes(Role::coordinator).front();
     SimulatedNode& last_replica = *get_cluster().find_node(replicas.back());
@@ -127,9 +165,9 @@ class TimelineHandoverTest : public ScriptedRunTest {
     plan.cluster.node_counts[Role::ingest] = 2;
     start_run();
     Client& primary = connect_client({.id = 1});
-    incarnation = primary.accepted.value().incarnation;
+    watch_channel(primary);
     send_packets(primary, 0, 0s, 10);
-    Client& backup = has_backup ? connect_client({.id = 2}, ChannelId::none, true) : primary;
+    Client& backup = has_backup ? connect_client({.id = 2}, true) : primary;
     send_packets(primary, 10, 200ms, packet_count - 10);
     std::set<NodeId> minority{list_replica_ids()[0], list_replica_ids()[1]};
     if (is_backup_cut_off) minority.insert(get_cluster().list_nodes(Role::ingest).back()->data.id);
@@ -146,67 +184,53 @@ class TimelineHandoverTest : public ScriptedRunTest {
   ChannelId incarnation = ChannelId::none;
   Duration playout_delay{};
   std::deque<Client> clients;
+  std::map<SourceTime, Duration> release_times;
+  std::optional<Viewer> viewer;
 };
 
-TEST_F(TimelineHandoverTest, SessionKeepsItsOffset) {
+TEST_F(TakeoverTimelineTest, SessionKeepsItsOffset) {
   publish_first_session();
   kill_mergers(2);
-  const Client& client = continue_session(1);
-  send_packets(client, packet_count, 2s);
-  EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
-  EXPECT_EQ(client.progress.timestamp_offset, 0s);
+  EXPECT_EQ(expect_continuation().progress.timestamp_offset, 0s);
 }
 
-TEST_F(TimelineHandoverTest, SessionKeepsItsOffsetIfTheCoordinatorFailsWithTheMajority) {
+TEST_F(TakeoverTimelineTest, SessionKeepsItsOffsetIfTheCoordinatorFailsWithTheMajority) {
   interrupt_session_without_coordinator(false);
-  const Client& client = continue_session(1);
-  send_packets(client, packet_count, 2s);
-  EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
-  EXPECT_EQ(client.progress.timestamp_offset, 0s);
+  EXPECT_EQ(expect_continuation().progress.timestamp_offset, 0s);
 }
 
-TEST_F(TimelineHandoverTest, IngestAloneDoesNotRuleOutATakeover) {
+TEST_F(TakeoverTimelineTest, SessionKeepsItsOffsetIfTheSurvivorIsOutdatedToo) {
   interrupt_session_without_coordinator(true);
-  const Client& client = continue_session(1);
-  send_packets(client, packet_count, 2s);
-  EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
-  EXPECT_GT(client.progress.timestamp_offset, timeline_reservation);
+  EXPECT_EQ(expect_continuation().progress.timestamp_offset, 0s);
 }
 
-TEST_F(TimelineHandoverTest, SessionStartsAtTheFloorIfABackupIsCutOffWithTheMajority) {
+TEST_F(TakeoverTimelineTest, TimestampsDoNotGoBackIfABackupIsCutOffWithTheMajority) {
   const Client& backup = lose_majority_beside_backup(true);
   const Client& client = continue_session(1);
   send_packets(backup, 0, 0s);
   ASSERT_EQ(backup.progress.next_sequence.audio, packet_count);
   send_packets(client, packet_count, 2s);
-  EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
-  EXPECT_GT(client.progress.timestamp_offset, timeline_reservation);
+  expect_second_packets(client);
 }
 
-TEST_F(TimelineHandoverTest, UnitsOfABackupThatIsCutOffKeepThePlayoutDelay) {
+TEST_F(TakeoverTimelineTest, UnitsKeepThePlayoutDelayBesideABackupThatIsCutOff) {
   playout_delay = 10s;
   const Client& backup = lose_majority_beside_backup(true);
-  std::optional<Duration> release_time;
-  const Viewer viewer(get_workload().get_viewer_host(),
-                      {.addresses = get_cluster().list_client_addresses(Role::edge),
-                       .channel = "talk",
-                       .cursor = Cursor{incarnation, 0}},
-                      {.on_bundle = [&](const Bundle& bundle) {
-                        if (!release_time && bundle.audio.packets.at(0).unit.timestamp >= SourceTime(2s))
-                          release_time = run->get_simulation().get_time();
-                      }});
-  send_packets(continue_session(1), packet_count, 2s);
+  const Client& client = continue_session(1);
   const Duration send_time = run->get_simulation().get_time();
+  send_packets(client, packet_count, 2s);
   send_packets(backup, 0, 0s);
   get_network().heal_partitions();
   run_for(playout_delay);
-  EXPECT_NEAR((release_time.value() - send_time) / 1ms, playout_delay / 1ms, 300);
+  const auto release = release_times.lower_bound(SourceTime(2s));
+  ASSERT_NE(release, release_times.end());
+  EXPECT_NEAR((release->second - send_time) / 1ms, playout_delay / 1ms, 300);
 }
 
-TEST_F(TimelineHandoverTest, SuccessorFollowsAnEncoderThatConnectsBeyondThePartition) {
+TEST_F(TakeoverTimelineTest, TimestampsDoNotGoBackIfAnEncoderConnectsBeyondThePartition) {
   lose_majority_beside_backup(true, false);
   const Client& client = continue_session(1);
-  const Client& backup = connect_client({.id = 2}, ChannelId::none, true);
+  const Client& backup = connect_client({.id = 2}, true);
   run_for(1s);
   ASSERT_TRUE(backup.accepted);
   send_packets(backup, 0, 0s);
@@ -217,69 +241,60 @@ TEST_F(TimelineHandoverTest, SuccessorFollowsAnEncoderThatConnectsBeyondTheParti
   run_for(2s);
 
   std::vector<SourceTime> timestamps;
-  const Viewer viewer(get_workload().get_viewer_host(),
-                      {.addresses = get_cluster().list_client_addresses(Role::edge),
-                       .channel = "talk",
-                       .cursor = Cursor{incarnation, 0}},
-                      {.on_bundle = [&](const Bundle& bundle) {
-                        for (const OutputUnit& packet : bundle.audio.packets)
-                          timestamps.push_back(packet.unit.timestamp);
-                      }});
+  const Viewer recorder(get_workload().get_viewer_host(),
+                        {.addresses = get_cluster().list_client_addresses(Role::edge),
+                         .channel = "talk",
+                         .cursor = Cursor{incarnation, 0}},
+                        {.on_bundle = [&](const Bundle& bundle) {
+                          for (const OutputUnit& packet : bundle.audio.packets)
+                            timestamps.push_back(packet.unit.timestamp);
+                        }});
   send_packets(client, 2 * packet_count, 4s, 2 * packet_count);
   ASSERT_FALSE(timestamps.empty());
   EXPECT_EQ(std::ranges::adjacent_find(timestamps, std::greater_equal()), timestamps.end());
   EXPECT_GT(timestamps.back(), SourceTime(7500ms + client.progress.timestamp_offset));
 }
 
-TEST_F(TimelineHandoverTest, SessionKeepsItsOffsetIfTheBackupIsNotCutOff) {
+TEST_F(TakeoverTimelineTest, SessionKeepsItsOffsetIfTheBackupIsNotCutOff) {
   lose_majority_beside_backup(false).connection.reset();
-  const Client& client = continue_session(1);
-  send_packets(client, packet_count, 2s);
-  EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
-  EXPECT_EQ(client.progress.timestamp_offset, 0s);
+  EXPECT_EQ(expect_continuation().progress.timestamp_offset, 0s);
 }
 
-TEST_F(TimelineHandoverTest, SessionCannotGoBackInTime) {
+TEST_F(TakeoverTimelineTest, SessionCannotGoBackInTime) {
   publish_first_session();
   kill_mergers(2);
   const Client& client = continue_session(1);
   send_packets(client, packet_count, 1980ms);
   EXPECT_EQ(client.error, ErrorCode::timestamp_regression);
-  EXPECT_EQ(client.progress.next_sequence.audio, 0);
+  EXPECT_LE(client.progress.next_sequence.audio, packet_count);
 }
 
-TEST_F(TimelineHandoverTest, ReplacedSessionDoesNotGetTheSuccessor) {
+TEST_F(TakeoverTimelineTest, ReplacedSessionStaysReplacedWithoutASurvivor) {
   publish_first_session();
   Client& second = connect_client({.id = 2});
   send_packets(second, 0, 0s);
   second.connection.reset();
   kill_mergers(3);
   EXPECT_EQ(continue_session(1).error, ErrorCode::replaced);
-  const Client& continued = continue_session(2, second.progress.timestamp_offset);
+  const Client& continued = continue_session(2);
   send_packets(continued, packet_count, 2s);
   EXPECT_EQ(continued.progress.next_sequence.audio, 2 * packet_count);
   EXPECT_EQ(continued.progress.timestamp_offset, second.progress.timestamp_offset);
 }
 
-TEST_F(TimelineHandoverTest, RemainingReplicaReportsATakeover) {
-  lose_unreported_takeover(2);
+TEST_F(TakeoverTimelineTest, RemainingReplicaKnowsTheReplacedSession) {
+  lose_unreported_session(2);
   EXPECT_EQ(continue_session(1).error, ErrorCode::replaced);
 }
 
-TEST_F(TimelineHandoverTest, SessionStartsAtTheFloorIfNothingRulesOutATakeover) {
-  lose_unreported_takeover(3);
-  const Client& client = continue_session(1);
-  send_packets(client, packet_count, 2s);
-  EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
-  EXPECT_GT(client.progress.timestamp_offset, timeline_reservation);
+TEST_F(TakeoverTimelineTest, TimestampsDoNotGoBackIfNoReplicaKnowsTheLatestSession) {
+  lose_unreported_session(3);
+  expect_refusal_or_floor();
 }
 
-TEST_F(TimelineHandoverTest, OutdatedReplicaDoesNotRuleOutATakeover) {
-  lose_unreported_takeover(2, true);
-  const Client& client = continue_session(1);
-  send_packets(client, packet_count, 2s);
-  EXPECT_EQ(client.progress.next_sequence.audio, 2 * packet_count);
-  EXPECT_GT(client.progress.timestamp_offset, timeline_reservation);
+TEST_F(TakeoverTimelineTest, TimestampsDoNotGoBackIfTheSurvivorLacksTheLatestSession) {
+  lose_unreported_session(2, true);
+  expect_refusal_or_floor();
 }
 
 }  // namespace

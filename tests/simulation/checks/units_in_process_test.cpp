@@ -7,12 +7,11 @@ namespace tracksplit {
 namespace {
 
 /// Units take 300 ms to process, so a failure always finds acknowledged ones that are not output yet. The
-/// parameters are the index of the replica that remains, where 0 is the leader, and `accepts_salvage`.
-class LiveSalvageTest : public ScriptedRunTest, public testing::WithParamInterface<std::tuple<int, bool>> {
+/// parameter is the index of the replica that remains, where 0 is the leader.
+class UnitsInProcessTest : public ScriptedRunTest, public testing::WithParamInterface<int> {
  protected:
-  LiveSalvageTest() {
+  UnitsInProcessTest() {
     plan.cluster.node_counts[Role::merger] = 5;
-    plan.workloads.front().accepts_salvage = std::get<bool>(GetParam());
     set_translation({.delay = 300ms});
   }
 
@@ -24,60 +23,58 @@ class LiveSalvageTest : public ScriptedRunTest, public testing::WithParamInterfa
 
   void kill_majority() {
     majority = list_replicas();
-    majority.erase(majority.begin() + std::get<int>(GetParam()));
+    majority.erase(majority.begin() + GetParam());
     for (SimulatedNode* merger : majority) SimulatedCluster::kill_node(*merger);
   }
 
   /// The checker reports each acknowledged unit that the viewer has skipped or got twice.
   void expect_complete_output(Duration max_gap) {
     expect_live_viewer(max_gap);
-    EXPECT_EQ(get_live_viewer().history.incarnation, get_workload().get_current_incarnation());
-    EXPECT_EQ(get_workload().get_incarnation_count(), 2);
-    EXPECT_GT(get_live_viewer().salvage_bundle_count, 5);
+    expect_takeovers(1);
+    EXPECT_EQ(get_workload().count_lost_units(), 0);
     for (SimulatedNode* merger : majority) get_cluster().start_node(*merger);
     finish_run();
   }
 
   std::vector<SimulatedNode*> majority;
 };
-INSTANTIATE_TEST_SUITE_P(RemainingReplica, LiveSalvageTest,
-                         testing::Combine(testing::Values(0, 1), testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(RemainingReplica, UnitsInProcessTest, testing::Values(0, 1));
 
-TEST_P(LiveSalvageTest, ViewerGetsTheUnitsThatWereBeingProcessed) {
+TEST_P(UnitsInProcessTest, ViewerGetsTheUnitsThatWereBeingProcessed) {
   start_run();
   kill_majority();
   run_for(4s);
+  EXPECT_EQ(get_live_viewer().raw_bundle_count, 0);
   expect_complete_output(2s);
 }
 
-TEST_P(LiveSalvageTest, SalvageKeepsThePlayoutDelay) {
+TEST_P(UnitsInProcessTest, TakeoverKeepsThePlayoutDelay) {
   plan.workloads.front().request.playout_delay = 3s;
   start_run();
   run_for(3s);
   kill_majority();
-  run_for(2500ms);
-  EXPECT_EQ(get_live_viewer().salvage_bundle_count, 0);
-  run_for(4s);
+  run_for(6500ms);
   expect_complete_output(2s);
 }
 
-TEST_P(LiveSalvageTest, DelayedLanguageContinuesAcrossAnEdgeFailure) {
+TEST_P(UnitsInProcessTest, DelayedLanguageContinuesAcrossAnEdgeFailure) {
   set_translation({.delay = 20ms, .sentence_duration = 5s, .sentence_interval = 6s, .sentence_latency = 2s});
   start_run();
   run_for(19s);
   kill_majority();
-  ASSERT_TRUE(
-      run->get_simulation().run_until([&] { return get_live_viewer().salvage_bundle_count > 5; }, 20s));
+  ASSERT_TRUE(run->get_simulation().run_until([&] { return get_workload().count_takeovers() > 0; }, 2s));
+  const uint64_t bundle_count = get_live_viewer().bundle_count;
+  ASSERT_TRUE(run->get_simulation().run_until(
+      [&] { return get_live_viewer().bundle_count > bundle_count + 5; }, 20s));
   for (SimulatedNode* edge : get_cluster().list_nodes(Role::edge)) {
     SimulatedCluster::kill_node(*edge);
     get_cluster().start_node(*edge);
   }
   run_for(20s);
-  EXPECT_GT(get_live_viewer().salvage_bundle_count, 64);
   expect_complete_output(2s);
 }
 
-TEST_P(LiveSalvageTest, NewViewerOfADelayedLanguageDoesNotWaitForTheSuccessor) {
+TEST_P(UnitsInProcessTest, NewViewerOfADelayedLanguageDoesNotWaitForItsDelay) {
   set_translation({.delay = 20ms, .sentence_duration = 5s, .sentence_interval = 6s, .sentence_latency = 2s});
   start_run();
   run_for(19s);
@@ -91,7 +88,7 @@ TEST_P(LiveSalvageTest, NewViewerOfADelayedLanguageDoesNotWaitForTheSuccessor) {
   expect_complete_output(2s);
 }
 
-TEST_P(LiveSalvageTest, EdgeAtItsReplayLimitStillSendsTheSalvage) {
+TEST_P(UnitsInProcessTest, EdgeAtItsReplayLimitStillSplicesItsViewers) {
   plan.cluster.edge.max_replay_count = 1;
   start_run();
   kill_majority();
@@ -99,21 +96,20 @@ TEST_P(LiveSalvageTest, EdgeAtItsReplayLimitStillSendsTheSalvage) {
   expect_complete_output(2s);
 }
 
-TEST_P(LiveSalvageTest, ShowThatHasEndedIsOutputToItsEndWithoutAQuorum) {
+TEST_P(UnitsInProcessTest, ShowThatHasEndedIsOutputToItsEndWithoutAQuorum) {
   start_run();
   get_workload().end_stream();
   run_for(150ms);
   kill_majority();
   run_for(4s);
   EXPECT_TRUE(get_live_viewer().is_finished);
-  EXPECT_GT(get_live_viewer().salvage_bundle_count, 2);
   const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
   EXPECT_FALSE(directory.find_channel_by_name("news")->is_broadcast_running());
   for (SimulatedNode* merger : majority) get_cluster().start_node(*merger);
   finish_run();
 }
 
-TEST_P(LiveSalvageTest, ShowThatAnOperatorHasEndedIsOutputToItsEndWithoutAQuorum) {
+TEST_P(UnitsInProcessTest, ShowThatAnOperatorHasEndedIsOutputToItsEndWithoutAQuorum) {
   start_run();
   ClusterClient client(run->get_simulation().add_host("operator"),
                        {get_cluster().list_nodes(Role::coordinator).front()->get_peer_address()});
@@ -126,10 +122,10 @@ TEST_P(LiveSalvageTest, ShowThatAnOperatorHasEndedIsOutputToItsEndWithoutAQuorum
   kill_majority();
   run_for(4s);
   EXPECT_TRUE(get_live_viewer().is_finished);
-  EXPECT_GT(get_live_viewer().salvage_bundle_count, 2);
+  finish_run();
 }
 
-TEST_P(LiveSalvageTest, ShowEndsIfTheQuorumIsLostBeforeAFollowerLearnsOfTheLastCommit) {
+TEST_P(UnitsInProcessTest, ShowEndsIfTheQuorumIsLostBeforeAFollowerLearnsOfTheLastCommit) {
   start_run();
   size_t end_count = 0;
   get_cluster().add_entry_observer([&](NodeId, ChannelId, LogIndex, const LogEntry& entry) {
@@ -137,18 +133,18 @@ TEST_P(LiveSalvageTest, ShowEndsIfTheQuorumIsLostBeforeAFollowerLearnsOfTheLastC
   });
   get_workload().end_stream();
   const auto has_end = [&] {
-    return std::get<int>(GetParam()) == 0 ? get_workload().is_publisher_finished() : end_count == 3;
+    return GetParam() == 0 ? get_workload().is_publisher_finished() : end_count == 3;
   };
   ASSERT_TRUE(run->get_simulation().run_until(has_end, 1s));
   kill_majority();
   run_for(4s);
   EXPECT_TRUE(get_live_viewer().is_finished);
-  EXPECT_GT(get_live_viewer().salvage_bundle_count, 2);
+  finish_run();
 }
 
 using MergerOutageTest = ScriptedRunTest;
 
-TEST_F(MergerOutageTest, ViewerGetsTheUnitsOfAMajorityThatReturnsWhileTheSuccessorIsUnreachable) {
+TEST_F(MergerOutageTest, ViewerGetsTheUnitsOfAMajorityThatReturnsWhileTheNewVotersAreUnreachable) {
   plan.cluster.node_counts[Role::merger] = 6;
   plan.cluster.node_counts[Role::edge] = 1;
   start_run();
@@ -161,7 +157,7 @@ TEST_F(MergerOutageTest, ViewerGetsTheUnitsOfAMajorityThatReturnsWhileTheSuccess
   run_for(300ms);
   for (const size_t index : {0, 1}) replicas[index]->host.pause();
   run_for(3s);
-  ASSERT_EQ(get_workload().get_incarnation_count(), 2);
+  expect_takeovers(1);
   for (const size_t index : {0, 1}) replicas[index]->host.resume();
   run_for(3s);
   get_network().heal_partitions();
@@ -191,7 +187,7 @@ TEST_F(MergerOutageTest, FollowerThatSkipsToTheEndOfAShowKeepsItsPlayoutDelay) {
   finish_run();
 }
 
-TEST_F(MergerOutageTest, BroadcastKeepsItsIncarnationWhileTheMergersStartInTurn) {
+TEST_F(MergerOutageTest, NothingIsCutWhileTheMergersStartInTurn) {
   plan.cluster.node_counts[Role::merger] = 7;
   start_run();
   const std::vector<SimulatedNode*> replicas = list_replicas();
@@ -205,7 +201,7 @@ TEST_F(MergerOutageTest, BroadcastKeepsItsIncarnationWhileTheMergersStartInTurn)
     run_for(300ms);
   }
   run_for(8s);
-  EXPECT_EQ(get_workload().get_incarnation_count(), 1);
+  EXPECT_EQ(get_workload().count_lossy_takeovers(), 0);
   finish_run();
 }
 

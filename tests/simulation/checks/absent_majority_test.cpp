@@ -1,7 +1,5 @@
-// Expected failures at a lost quorum; see tests/known_issues/README.md.
+// Two replicas fail, and the third lacks acknowledged units.
 
-#include "known_issues/expected_failure.h"
-#include "roles/ingest/retained_units.h"
 #include "simulation/checks/unit_loss_fixture.h"
 
 namespace tracksplit {
@@ -9,9 +7,7 @@ namespace {
 
 using testing::IsEmpty;
 
-using KnownLossTest = UnitLossTest;
-
-TEST_F(KnownLossTest, LiveViewerGetsTheUnitsOfAnAbsentMajorityIfTheIngestFailsToo) {
+TEST_F(UnitLossTest, LiveViewerGetsTheUnitsOfAnAbsentMajorityIfTheIngestFailsToo) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
   const Recording& recording = add_viewer({first_incarnation, 0}, false);
   run_for(1s);
@@ -19,11 +15,8 @@ TEST_F(KnownLossTest, LiveViewerGetsTheUnitsOfAnAbsentMajorityIfTheIngestFailsTo
   for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
   restart_nodes(Role::ingest);
   run_for(5s);
-  ASSERT_EQ(get_workload().get_incarnation_count(), 2);
-  skipped_units = subtract_units(acknowledged_units, recording.units);
-  ASSERT_THAT(subtract_units(skipped_units, exposed_units), IsEmpty());
-  EXPECT_KNOWN_ISSUE(!skipped_units.empty())
-      << "the viewer has skipped unit_count=" << skipped_units.size() << " units";
+  expect_takeovers(1);
+  expect_every_unit(recording);
 }
 
 /// A live viewer reads the channel while `replicas[2]` lags.
@@ -36,18 +29,13 @@ class AbsentMajorityTest : public UnitLossTest {
     ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
   }
 
-  /// Kills the majority, and skips the test if the viewer lacks only units that `replicas[2]` lacks too.
   void expect_every_unit_without_majority() {
     ASSERT_NO_FATAL_FAILURE(record_acknowledged_units());
-    exposed_units = subtract_units(acknowledged_units, list_stored_units(*replicas[2]));
     for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
     while (get_cluster().list_nodes(Role::merger).size() < 5) get_cluster().add_node(Role::merger);
     run_for(5s);
-    ASSERT_EQ(get_workload().get_incarnation_count(), 2);
-    skipped_units = subtract_units(acknowledged_units, recordings.front().units);
-    ASSERT_THAT(subtract_units(skipped_units, exposed_units), IsEmpty());
-    EXPECT_KNOWN_ISSUE(!skipped_units.empty())
-        << "the viewer has skipped unit_count=" << skipped_units.size() << " units";
+    expect_takeovers(1);
+    expect_every_unit(recordings.front());
   }
 };
 
@@ -65,11 +53,11 @@ TEST_F(AbsentMajorityTest, LiveViewerGetsEveryUnitIfTheLagExceedsTheRetainedUnit
   // A spare merger would replace the lagging replica.
   plan.cluster.node_counts[Role::merger] = 3;
   ASSERT_NO_FATAL_FAILURE(start_lag());
-  run_for(RetainedUnits::max_duration + 1s);
+  run_for(min_replay_duration + 1s);
   expect_every_unit_without_majority();
 }
 
-TEST_F(KnownLossTest, LiveSalvageHasTheCaptionsThatWereLateAtItsStart) {
+TEST_F(UnitLossTest, ViewerGetsTheCaptionsThatWereLateAtTheTakeover) {
   const StageConfig fast = make_synthetic_stage_config({.delay = 20ms});
   plan.cluster.policy.pipelines = {
       make_synthetic_pipeline({fast, fast, make_synthetic_stage_config({.delay = 400ms}), fast})};
@@ -82,13 +70,10 @@ TEST_F(KnownLossTest, LiveSalvageHasTheCaptionsThatWereLateAtItsStart) {
   ASSERT_THAT(subtract_units(acknowledged_units, recording.units), IsEmpty());
   skipped_units = subtract_units(acknowledged_units, recording.captions);
   std::erase_if(skipped_units, [](const auto& unit) { return unit.first == Source::video; });
-  // At most the packets of the stage's delay.
-  EXPECT_KNOWN_ISSUE(!skipped_units.empty() && skipped_units.size() <= 25)
-      << "the viewer lacks caption_count=" << skipped_units.size() << " captions";
   EXPECT_THAT(skipped_units, IsEmpty());
 }
 
-TEST_F(KnownLossTest, IncompleteLastCopyEndsWithAnErrorIfThePublisherAndTheIngestFailToo) {
+TEST_F(UnitLossTest, IncompleteLogDoesNotEndWhileItsPublisherCanReturn) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
   ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
   get_workload().get_publisher_host().pause();
@@ -98,10 +83,19 @@ TEST_F(KnownLossTest, IncompleteLastCopyEndsWithAnErrorIfThePublisherAndTheInges
   run_for(5s);
   const Recording& output = add_viewer({first_incarnation, 0}, true);
   run_for(2s);
-  ASSERT_TRUE(output.is_finished);
-  ASSERT_EQ(subtract_units(exposed_units, output.units), exposed_units);
-  EXPECT_KNOWN_ISSUE(!output.error) << "the output ends without an error";
-  EXPECT_EQ(output.error->code, ErrorCode::cursor_expired);
+  EXPECT_FALSE(output.is_finished);
+  get_workload().get_publisher_host().resume();
+  run_for(3s);
+  expect_every_unit(output);
+}
+
+TEST_F(UnitLossTest, SpareHasTheLogBeforeItsLastHolderIsErased) {
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
+  for (const size_t index : {1, 2}) SimulatedCluster::kill_node(*replicas[index]);
+  run_for(800ms);
+  erase_disks({replicas[0], replicas[1]});
+  EXPECT_THAT(list_unstored_units(), IsEmpty());
 }
 
 class LossyRestoreTest : public UnitLossTest {
@@ -119,12 +113,7 @@ class LossyRestoreTest : public UnitLossTest {
       get_cluster().start_node(*replicas[index]);
     }
     run_for(3s);
-    UnitSet missing_units = acknowledged_units;
-    for (const SimulatedNode* merger : replicas)
-      missing_units = subtract_units(missing_units, list_stored_units(*merger));
-    ASSERT_THAT(subtract_units(missing_units, exposed_units), IsEmpty());
-    EXPECT_KNOWN_ISSUE(!missing_units.empty())
-        << "no disk has missing_count=" << missing_units.size() << " units";
+    EXPECT_THAT(list_unstored_units(), IsEmpty());
   }
 };
 
@@ -134,14 +123,14 @@ TEST_F(LossyRestoreTest, BackupsOfTwoMergersAreRestoredWhileTheIngestRestarts) {
 
 TEST_F(LossyRestoreTest, BackupsOfTwoMergersAreRestoredAfterTheThirdHasRestarted) {
   expect_every_unit_after_restore([this] {
-    // The ingest has released its retained units afterwards.
-    run_for(2 * RetainedUnits::max_duration);
+    // The rings have dropped the units afterwards.
+    run_for(2 * min_replay_duration);
     SimulatedCluster::kill_node(*replicas[2]);
     get_cluster().start_node(*replicas[2]);
   });
 }
 
-TEST_F(KnownLossTest, ViewerWithDefaultOptionsGetsConsecutiveIndexesAtALiveSalvage) {
+TEST_F(UnitLossTest, ViewerWithDefaultOptionsGetsConsecutiveIndexesAtATakeover) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
   std::vector<BundleIndex> skip_targets;
   const Viewer viewer(
@@ -152,9 +141,8 @@ TEST_F(KnownLossTest, ViewerWithDefaultOptionsGetsConsecutiveIndexesAtALiveSalva
   run_for(1s);
   for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
   run_for(3s);
-  ASSERT_EQ(viewer.get_cursor().value().incarnation, get_workload().get_current_incarnation());
-  EXPECT_KNOWN_ISSUE(skip_targets.size() == 1 && skip_targets.front() >= first_live_salvage_bundle)
-      << "the index skips to the live salvage";
+  expect_takeovers(1);
+  EXPECT_EQ(viewer.get_cursor().value().incarnation, get_live_viewer().history.incarnation);
   EXPECT_THAT(skip_targets, IsEmpty());
 }
 

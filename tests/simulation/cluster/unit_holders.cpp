@@ -1,0 +1,68 @@
+#include "simulation/cluster/unit_holders.h"
+
+namespace tracksplit {
+namespace {
+
+/// A viewer's gap at a lost quorum is shorter.
+constexpr Duration min_reachable_time = 2s;
+/// Leaves a margin for the drift of the holder's clock.
+constexpr Duration max_replay_age = min_replay_duration * 9 / 10;
+
+}  // namespace
+
+void UnitHolders::sample_faults() {
+  const auto sample_host = [this](const SimulatedRuntime& host, bool is_running) {
+    if (!is_running || host.is_paused() || simulation_.get_network().has_block(host))
+      last_fault_times_[host.get_name()] = simulation_.get_time();
+  };
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    sample_host(node.host, node.process != nullptr);
+    if (node.start_time == 0us) continue;
+    Duration& fault_time = last_fault_times_[node.host.get_name()];
+    fault_time = std::max(fault_time, node.start_time);
+  }
+  sample_host(publisher_host_, true);
+}
+
+void UnitHolders::record_acknowledgement(const Unit& unit) {
+  last_acknowledgement_ = {simulation_.get_time(), unit.timestamp.time_since_epoch(), publisher_index_,
+                           ingest_name_};
+  acknowledgements_.emplace(UnitKey(unit), last_acknowledgement_);
+}
+
+void UnitHolders::record_takeover(ChannelId channel) {
+  sample_faults();
+  stored_units_.clear();
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    const auto replica = node.data.disk.replicas.find(channel);
+    if (replica == node.data.disk.replicas.end() || !is_reachable(node.host.get_name())) continue;
+    for (const LogEntry& entry : replica->second.entries) {
+      const auto* record = std::get_if<UnitRecord>(&entry.record);
+      if (record != nullptr && !record->unit.has_flag(unit_flags::decode_only))
+        stored_units_.emplace(UnitKey(record->unit), node.host.get_name());
+    }
+  }
+}
+
+std::optional<std::string> UnitHolders::find_holder(UnitKey unit) const {
+  if (const auto stored = stored_units_.find(unit); stored != stored_units_.end()) return stored->second;
+  const auto found = acknowledgements_.find(unit);
+  if (found == acknowledgements_.end()) return std::nullopt;
+  const Acknowledgement& acknowledgement = found->second;
+  if (acknowledgement.publisher_index == publisher_index_ && is_reachable(publisher_host_.get_name()) &&
+      last_acknowledgement_.timestamp - acknowledgement.timestamp < max_replay_age)
+    return publisher_host_.get_name();
+  // Only the ingest that the takeover seals is asked.
+  const auto fault = last_fault_times_.find(ingest_name_);
+  const bool has_ring = acknowledgement.ingest_name == ingest_name_ && is_reachable(ingest_name_) &&
+                        (fault == last_fault_times_.end() || fault->second < acknowledgement.time);
+  if (has_ring && simulation_.get_time() - acknowledgement.time < max_replay_age) return ingest_name_;
+  return std::nullopt;
+}
+
+bool UnitHolders::is_reachable(const std::string& host_name) const {
+  const auto fault = last_fault_times_.find(host_name);
+  return fault == last_fault_times_.end() || simulation_.get_time() - fault->second > min_reachable_time;
+}
+
+}  // namespace tracksplit
