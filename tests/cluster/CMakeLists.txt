@@ -58,6 +58,7 @@ add_scenario_test(small_disks 3 SIMULATED)
 add_scenario_test(stale_worker 12 SIMULATED)
 add_scenario_test(storage_faults 8 SIMULATED)
 add_scenario_test(total_power_loss 8 DISK)
+add_scenario_test(triple_failure 8 SIMULATED)
 # It allocates over 20 GB.
 add_scenario_test(merger_churn 8 SIMULATED SERIAL DISK)
 
