@@ -145,6 +145,10 @@ void SimulatedLogStore::remove_replica(ChannelId channel) {
   enqueue_write({.kind = Write::Kind::remove, .channel = channel});
 }
 
+void SimulatedLogStore::rename_replica(ChannelId channel, ChannelId new_id) {
+  enqueue_write({.kind = Write::Kind::rename, .channel = channel, .new_id = new_id});
+}
+
 void SimulatedLogStore::read(ChannelId channel, LogIndex first_index, size_t max_size, ReadPriority,
                              ReadHandler on_read) {
   std::vector<LogEntry> entries;
@@ -265,6 +269,11 @@ void SimulatedLogStore::persist_writes(size_t count) {
 
 void SimulatedLogStore::apply_write(Write& write) {
   if (write.kind == Write::Kind::remove) {
+    disk_.replicas.erase(write.channel);
+    return;
+  }
+  if (write.kind == Write::Kind::rename) {
+    disk_.replicas[write.new_id] = std::move(disk_.replicas.at(write.channel));
     disk_.replicas.erase(write.channel);
     return;
   }

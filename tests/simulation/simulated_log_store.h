@@ -81,6 +81,7 @@ class SimulatedLogStore final : public LogStore {
                               const EncodedEntries& entries) override;
   std::vector<LogRange> take_damaged_ranges(ChannelId channel) override;
   void remove_replica(ChannelId channel) override;
+  void rename_replica(ChannelId channel, ChannelId new_id) override;
   void read(ChannelId channel, LogIndex first_index, size_t max_size, ReadPriority priority,
             ReadHandler on_read) override;
   void read_history(ChannelId channel, LogIndex first_index, LogIndex last_index, size_t max_size,
@@ -99,7 +100,7 @@ class SimulatedLogStore final : public LogStore {
  private:
   enum class Transfer : uint8_t { read, write };
   struct Write {
-    enum class Kind : uint8_t { reset, state, append, rewrite, remove };
+    enum class Kind : uint8_t { reset, state, append, rewrite, remove, rename };
 
     Kind kind = Kind::append;
     ChannelId channel = ChannelId::none;
@@ -108,6 +109,7 @@ class SimulatedLogStore final : public LogStore {
     LogIndex first_index{};
     /// With a state, the history that it needs.
     std::vector<LogEntry> entries;
+    ChannelId new_id = ChannelId::none;
   };
   struct PendingRead {
     ReadHandler on_read;

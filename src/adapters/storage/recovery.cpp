@@ -48,6 +48,12 @@ class LogReplayer {
       replicas_.erase(channel);
       return;
     }
+    if (header.kind == RecordKind::rename) {
+      auto renamed = replicas_.extract(channel);
+      replicas_[ChannelId{to_integer(LogIndex{header.first_index})}] =
+          renamed ? std::move(renamed.mapped()) : Replica{};
+      return;
+    }
     Replica& replica = replicas_[channel];
     const LogAddress first_address = make_address(segments_.get_segments().front().id.sequence, 0);
     const LogAddress expected_previous = replica.index ? replica.index->get_last_record() : first_address;

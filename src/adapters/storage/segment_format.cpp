@@ -98,7 +98,7 @@ std::optional<RecordView> parse_record(SegmentId segment, size_t offset, std::sp
   if (bytes.size() < sizeof(RecordHeader)) return std::nullopt;
   const auto header = load_header<RecordHeader>(bytes.data());
   const size_t size = sizeof header + header.body_size;
-  if (size > bytes.size() || header.kind < RecordKind::descriptor || header.kind > RecordKind::removal ||
+  if (size > bytes.size() || header.kind < RecordKind::descriptor || header.kind > RecordKind::rename ||
       header.checksum != compute_item_checksum(segment, offset, bytes.first(size))) {
     return std::nullopt;
   }

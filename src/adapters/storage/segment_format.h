@@ -72,6 +72,8 @@ enum class RecordKind : uint8_t {
   relocation = 3,
   /// The replica is removed. There is no body.
   removal = 4,
+  /// The replica's further records have `first_index` as their channel. There is no body.
+  rename = 5,
 };
 
 #pragma pack(push, 4)

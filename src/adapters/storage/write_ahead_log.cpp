@@ -116,6 +116,16 @@ void WriteAheadLog::remove_replica(ChannelId channel) {
   if (replicas_.erase(channel) != 0) write_removal(channel);
 }
 
+void WriteAheadLog::rename_replica(ChannelId channel, ChannelId new_id) {
+  ReplicaIndex& replica = get_replica(channel);
+  damaged_ranges_.erase(channel);
+  replicas_.insert_or_assign(new_id, std::move(replicas_.extract(channel).mapped()));
+  write_record({.channel = channel, .first_index = LogIndex{to_integer(new_id)}, .kind = RecordKind::rename},
+               {});
+  // Recovery checks the chain of records at this one, and needs a descriptor once earlier ones are reclaimed.
+  write_descriptor(new_id, replica, replica.get_descriptor());
+}
+
 void WriteAheadLog::read(ChannelId channel, LogIndex first_index, size_t max_size, ReadPriority priority,
                          ReadHandler on_read) {
   std::vector<std::pair<SegmentId, Extent>> extents;

@@ -48,6 +48,7 @@ class WriteAheadLog : public LogStore {
   WriteTicket rewrite_entries(ChannelId channel, LogIndex first_index,
                               const EncodedEntries& entries) override;
   void remove_replica(ChannelId channel) override;
+  void rename_replica(ChannelId channel, ChannelId new_id) override;
   void read(ChannelId channel, LogIndex first_index, size_t max_size, ReadPriority priority,
             ReadHandler on_read) override;
   void read_history(ChannelId channel, LogIndex first_index, LogIndex last_index, size_t max_size,

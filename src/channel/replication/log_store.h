@@ -97,6 +97,8 @@ class LogStore {
   virtual WriteTicket rewrite_entries(ChannelId channel, LogIndex first_index,
                                       const EncodedEntries& entries) = 0;
   virtual void remove_replica(ChannelId channel) = 0;
+  /// Moves the replica to `new_id` without copying its entries. It replaces any replica there.
+  virtual void rename_replica(ChannelId channel, ChannelId new_id) = 0;
 
   /// Reads synced entries from `first_index`: at least one, and about `max_size` bytes at most. The result
   /// reflects the log at the time of this call.

@@ -26,7 +26,13 @@ ChannelScheduler::ChannelScheduler(ReplicaContext& replica_context, LeaseContext
       throttle_timer_(runtime_.create_timer([this] {
         for (const ChannelId id : std::exchange(throttled_channels_, {})) find_channel_for_update(id);
       })) {
-  for (StoredReplica& stored : replica_context_.store.take_stored_replicas()) add_channel(std::move(stored));
+  for (StoredReplica& stored : replica_context_.store.take_stored_replicas()) {
+    if (ReplicaArchive::is_archive_id(stored.channel)) {
+      archive_.restore_replica(stored.channel, runtime_.now() + stored.config.retention);
+    } else {
+      add_channel(std::move(stored));
+    }
+  }
   replica_context_.store.set_sync_handler([this] { handle_sync(); });
 }
 
@@ -50,11 +56,23 @@ HostedChannel& ChannelScheduler::add_channel(StoredReplica&& stored) {
   return slot.channel;
 }
 
-void ChannelScheduler::remove_channel(ChannelId id) {
+void ChannelScheduler::erase_slot(ChannelId id) {
   std::erase(flush_queue_, find_slot(id));
   slot_index_.erase(id);
   slots_.erase(id);
+}
+
+void ChannelScheduler::remove_channel(ChannelId id) {
+  erase_slot(id);
   replica_context_.store.remove_replica(id);
+}
+
+void ChannelScheduler::archive_channel(ChannelId id) {
+  const ReplicaLog& log = find_slot(id)->channel.get_replica().get_log();
+  const uint32_t generation = log.get_generation();
+  const Instant expiry_time = runtime_.now() + log.get_config().retention;
+  erase_slot(id);
+  archive_.add_replica(id, generation, expiry_time);
 }
 
 HostedChannel* ChannelScheduler::find_channel_for_update(ChannelId id) {
@@ -120,6 +138,7 @@ void ChannelScheduler::handle_sync() {
 
 void ChannelScheduler::tick_channels(bool ticks_all_leaders) {
   const Instant now = runtime_.now();
+  archive_.remove_expired_replicas(directory_, now);
   std::vector<Slot*> due_slots;
   const Instant overdue_limit = runtime_.get_observed_time() + lease_context_.timing.get_hedge_margin();
   overdue_channels_.clear();

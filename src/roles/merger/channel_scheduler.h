@@ -5,6 +5,7 @@
 #include <map>
 
 #include "roles/merger/hosted_channel.h"
+#include "roles/merger/replica_archive.h"
 
 namespace tracksplit {
 
@@ -43,6 +44,9 @@ class ChannelScheduler {
   HostedChannel& add_channel(StoredReplica&& stored);
   /// Also removes its replica from the store.
   void remove_channel(ChannelId id);
+  /// Moves its replica to the archive instead.
+  void archive_channel(ChannelId id);
+  const ReplicaArchive& get_archive() const { return archive_; }
 
   /// Ordered, so that iteration is deterministic.
   std::map<ChannelId, Slot>& get_slots() { return slots_; }
@@ -62,6 +66,7 @@ class ChannelScheduler {
   void tick_channels(bool ticks_all_leaders);
 
  private:
+  void erase_slot(ChannelId id);
   void flush_channels();
   void flush_channel(Slot& slot);
   void set_batch_time(Slot& slot, Instant batch_time);
@@ -78,6 +83,7 @@ class ChannelScheduler {
   Directory& directory_;
   Handlers handlers_;
 
+  ReplicaArchive archive_{replica_context_.store};
   std::map<ChannelId, Slot> slots_;
   absl::flat_hash_map<ChannelId, Slot*> slot_index_;
   std::vector<Slot*> flush_queue_;

@@ -15,6 +15,8 @@ json get_node_name(const Directory& directory, NodeId node) {
 }
 
 const char* get_replica_state_name(const Replica& replica) {
+  if (replica.is_taking_over()) return "taking_over";
+  if (replica.is_detached()) return "detached";
   if (replica.is_recovering()) return "recovering";
   if (replica.get_role() == ReplicaRole::follower) return "follower";
   return replica.is_leader() ? "leader" : "candidate";

@@ -42,6 +42,19 @@ bool HostedChannel::needs_repair() const {
          replica_.get_settled_placement_version() == 0;
 }
 
+bool HostedChannel::needs_archive(const ChannelEntry& entry) const {
+  if (entry.generations.empty()) return false;
+  const ReplicaLog& log = replica_.get_log();
+  const GenerationEntry& generation = entry.generations.back();
+  const NodeId self = directory_.get_self_id();
+  const bool is_first_voter = contains_node(entry.replicas, self) &&
+                              std::ranges::count(generation.voters, self, &GenerationVoter::id) != 0;
+  return log.get_last_index() != LogIndex{} &&
+         log.get_generation() < get_generation_number(generation.term) &&
+         log.get_state().created_placement_version < generation.placement_version &&
+         !contains_node(entry.retiring, self) && !is_first_voter;
+}
+
 void HostedChannel::update_entry(const ChannelEntry& entry) {
   driver_.run_step([&] {
     replica_.set_placement({entry.placement_version, entry.replicas, entry.retiring, entry.generations});

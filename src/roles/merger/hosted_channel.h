@@ -39,6 +39,8 @@ class HostedChannel {
     return entry.placement_version > replica_.get_log().get_state().created_placement_version &&
            entry.placement_version >= replica_.get_log().get_membership().placement_version;
   }
+  /// A takeover has continued the log without this replica, which `entry` is about to remove or to overwrite.
+  bool needs_archive(const ChannelEntry& entry) const;
   template <class Message>
   void handle_replication(NodeId peer, Message&& message) {
     if constexpr (std::is_same_v<Message, RecoveryQuery> || std::is_same_v<Message, VoteRequest> ||

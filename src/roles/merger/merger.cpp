@@ -119,6 +119,7 @@ class Merger::Impl {
                                        {"leadership_count", leadership_count_}},
                           .gauges = {{"replica_count", channels_.get_slots().size()},
                                      {"recovering_replica_count", recovering_count},
+                                     {"archived_replica_count", channels_.get_archive().get_replica_count()},
                                      {"fallback_track_count", fallback_track_count},
                                      {"max_watermark_lag_us", max_lag.count()},
                                      {"is_store_congested", store_.is_congested() ? 1 : 0},
@@ -180,6 +181,10 @@ class Merger::Impl {
     if (entry == nullptr) {
       if (channel != nullptr && directory_.is_channel_removed(id)) channels_.remove_channel(id);
       return;
+    }
+    if (channel != nullptr && channel->needs_archive(*entry)) {
+      channels_.archive_channel(id);
+      channel = nullptr;
     }
     const bool is_listed = contains_node(entry->replicas, self) || contains_node(entry->retiring, self);
     if (channel == nullptr) {

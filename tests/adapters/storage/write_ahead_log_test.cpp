@@ -237,6 +237,25 @@ TEST_F(WriteAheadLogTest, RemovedReplicaStaysRemovedWhileItsSegmentsAreReclaimed
   }
 }
 
+TEST_F(WriteAheadLogTest, RenamedReplicaSurvivesTheReuseOfItsIdAndTheReclamationOfItsSegments) {
+  const ChannelId new_id{3};
+  append_entries(first_channel, LogIndex{1}, make_entries(1, 30, 3000));
+  log->rename_replica(first_channel, new_id);
+  log->reset_replica(first_channel, make_config("next"), {});
+  wait_for_sync(append_entries(first_channel, LogIndex{1}, make_entries(100, 2)));
+  for (int count = 0; count < 4; ++count) {
+    const auto replicas = reopen_log();
+    ASSERT_EQ(replicas.size(), 3);
+    EXPECT_EQ(replicas[0].config, make_config("next"));
+    EXPECT_EQ(replicas[2].config, make_config("first"));
+    EXPECT_EQ(replicas[2].structural_entries.size(), 4);
+    EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, LogIndex{1}), make_entries(100, 2)));
+    EXPECT_TRUE(is_same_encoding(read_all_entries(new_id, LogIndex{1}), make_entries(1, 30, 3000)));
+    write_expiring_segments(30);
+    wait_for_file_count(14);
+  }
+}
+
 TEST_F(WriteAheadLogTest, LostReplicaDoesNotReturnWhenTheDamageIsReclaimed) {
   const ChannelId lost_channel{3};
   const WriteTicket damaged_ticket = wait_for_sync(log->reset_replica(lost_channel, {}, make_state(Term{1})));

@@ -38,6 +38,34 @@ TEST(MergeState, PairsAudioUpToHalfAFrameAfterTheFrame) {
   EXPECT_THAT(get_payloads(bundles[1].video.frames), ElementsAre("video1"));
 }
 
+TEST(MergeState, LostRangeIsNamedOnceByTheFirstBundleThatReachesIt) {
+  Log log;
+  add_media(log, 5);
+  const LostRange near{Source::audio, SourceTime(130ms), SourceTime(140ms)};
+  const LostRange beyond_end{Source::video, SourceTime(1s), SourceTime(2s)};
+  log.append(LossRecord{.ranges = {near, beyond_end}});
+  log.append(EndRecord{});
+  log.process_all();
+  std::vector<std::pair<BundleIndex, LostRange>> losses;
+  for (const Release& release : log.releases) {
+    if (const auto* video = std::get_if<VideoRelease>(&release)) {
+      for (const LostRange& range : video->losses) losses.emplace_back(video->bundle, range);
+    }
+  }
+  EXPECT_THAT(losses, ElementsAre(std::pair(3, near), std::pair(log.get_bundles(0).size() - 1, beyond_end)));
+}
+
+TEST(TakeoverHistory, ForgottenCutStillLimitsTheSharedBundles) {
+  TakeoverHistory history;
+  for (uint64_t number = 1; number <= 100; ++number) {
+    history.apply_record(GenerationRecord{.cut = {ChannelId{2 * number}, {10 * number}}});
+    history.apply_record(GenerationRecord{.cut = {ChannelId{2 * number + 1}}, .is_lossless = true});
+  }
+  ASSERT_EQ(history.cuts.size(), 64);
+  EXPECT_THAT(history.cuts.front().shared_bundle_ends, ElementsAre(10));
+  EXPECT_EQ(history.cuts.back(), (OutputCut{ChannelId{200}, {1000}}));
+}
+
 TEST(MergeState, StalledTranslationHoldsOnlyItsOwnOutput) {
   Log log;
   add_media(log, 5);

@@ -165,6 +165,28 @@ TEST_F(ReplicaLogTest, HistoryWithinThePlayoutDelayIsCachedUntilItIsReleased) {
   EXPECT_TRUE(copy.is_cached(LogIndex{12}));
 }
 
+TEST_F(ReplicaLogTest, LaterGenerationReplacesALogWhoseBaseIsBeyondTheCut) {
+  write_ten_seconds();
+  trim_log(LogIndex{7}, 0s);
+  trim_log(LogIndex{11}, 10s);
+  ASSERT_GT(log.get_base_index(), LogIndex{2});
+  const Term term = make_first_term(1);
+  log.set_term(term, NodeId::none);
+  const Membership membership{.voters = {NodeId{4}, NodeId{5}}};
+  LogSuffix suffix{.entries = encode_list({{term, GenerationRecord{.membership = membership}}})};
+  EXPECT_FALSE(log.merge_suffix(suffix, 1));
+
+  suffix.base_membership.emplace();
+  ASSERT_TRUE(log.merge_suffix(suffix, 1));
+  sync();
+  EXPECT_EQ(log.get_commit_index(), LogIndex{});
+  const ReplicaLog reopened(store.take_stored_replicas().at(0));
+  EXPECT_EQ(reopened.get_base_index(), LogIndex{});
+  EXPECT_EQ(reopened.get_last_entry(), (EntryId{term, LogIndex{1}}));
+  EXPECT_EQ(reopened.get_membership(), membership);
+  EXPECT_EQ(reopened.get_state().term, term);
+}
+
 // A replica that has fetched its log without a leader has been told no commit index.
 TEST_F(ReplicaLogTest, OutdatedLogAcceptsTheHeadThatTheCheckpointsProveCommitted) {
   append_term(Term{1}, 0);
