@@ -6,7 +6,6 @@
 
 #include "base/core/checksum.h"
 #include "client/reconnecting_connection.h"
-#include "client/reference_resender.h"
 #include "client/unit_ring.h"
 #include "client/unit_window.h"
 #include "protocol/client/backup_messages.h"
@@ -18,11 +17,6 @@ namespace {
 constexpr Duration heartbeat_interval = default_timing.close_timeout;
 /// Bounds the buffer when payloads are tiny.
 constexpr size_t max_buffered_unit_count = size_t{1} << 18;
-
-/// The publisher numbers its units itself, so a gap means that the log has lost acknowledged ones.
-bool is_incarnation_lost(ErrorCode code) {
-  return code == ErrorCode::incarnation_lost || code == ErrorCode::sequence_gap;
-}
 
 }  // namespace
 
@@ -93,25 +87,23 @@ class Publisher::Impl {
     ++session_.attempt;
     is_request_hedged_ = is_streaming_;
     if (options_.is_backup) server.send(PublishAsWaitingBackup{awaited_incarnation_});
-    if (is_continuation_) server.send(PublishAsContinuation{});
     server.send(PublishRequest{.channel = options_.channel.to_client_format(),
                                .token = options_.renew_token
                                             ? options_.renew_token(options_.channel.name, options_.token)
                                             : options_.token,
                                .session = session_,
-                               .lost_incarnation = lost_incarnation_,
-                               .acknowledged_timestamps = acknowledged_timestamps_});
+                               .acknowledged_timestamps = acknowledged_timestamps_,
+                               .settled = settled_});
   }
 
   void send_unit(const Unit& unit) {
     connection_.send(PublishUnit{unit});
-    references_.record_sent_unit(unit);
     first_unsent_sequence_[unit.source] = unit.sequence + 1;
   }
 
   void handle_frame(const Frame& frame) {
     dispatch_frame<PublishAck, PublishAccepted, PublishWaiting, AwaitedIncarnation, PublishDelayed,
-                   PublishForwarded, ChannelSuspension, PublishRetention>(
+                   PublishTerm, PublishReplayRequest, ChannelSuspension, PublishRetention>(
         frame, [this](const auto& message) { handle_message(message); });
     notify_handler();
   }
@@ -121,14 +113,14 @@ class Publisher::Impl {
     apply_progress(ack.progress);
   }
 
-  void handle_message(const PublishForwarded& forwarded) {
-    if (!std::exchange(is_streaming_, false)) return;
-    for (const Source source : all_sources) {
-      const uint64_t end = std::max(forwarded.end_sequence[source], min_unsent_sequence_[source]);
-      if (end >= first_unsent_sequence_[source]) continue;
-      first_unsent_sequence_[source] = end;
-      if (source == Source::video) references_.record_rewind();
-    }
+  void handle_message(const PublishTerm& message) { settled_.term = std::max(settled_.term, message.term); }
+
+  void handle_message(const PublishReplayRequest& request) {
+    // This frame may have made a hedge the current connection.
+    if (!connection_.is_accepted()) is_streaming_ = false;
+    for (StampedUnit& stamped : ring_.list_units(request))
+      connection_.send(PublishReplayUnit{std::move(stamped.unit)});
+    connection_.send(ring_.get_summary());
   }
 
   void handle_message(const PublishRetention& retention) {
@@ -144,9 +136,8 @@ class Publisher::Impl {
 
   void handle_message(const PublishAccepted& accepted) {
     // Resending to another incarnation could output a unit twice.
-    const bool is_expected = session_.resumed_incarnation == ChannelId::none
-                                 ? accepted.incarnation > lost_incarnation_
-                                 : accepted.incarnation == session_.resumed_incarnation;
+    const bool is_expected = session_.resumed_incarnation == ChannelId::none ||
+                             accepted.incarnation == session_.resumed_incarnation;
     if (!is_expected || connection_.is_accepted()) {
       throw ProtocolError(
           fmt::format("unexpected PublishAccepted for incarnation={}", to_integer(accepted.incarnation)));
@@ -158,41 +149,34 @@ class Publisher::Impl {
     // No unit is lost, so the publisher only asks again.
     if (std::exchange(is_request_hedged_, false) && is_behind(accepted.progress)) return reconnect_after(0us);
     session_.resumed_incarnation = accepted.incarnation;
-    lost_incarnation_ = awaited_incarnation_ = ChannelId::none;
+    awaited_incarnation_ = ChannelId::none;
     has_been_accepted_ = true;
-    is_continuation_ = false;
     connection_.mark_accepted();
     notifications_.accepted_address = connection_.get_address();
     // The ingest repeats a suspension that still lasts.
     if (is_suspended_) handle_message(ChannelSuspension{});
-    min_unsent_sequence_ = first_unsent_sequence_;
     apply_progress(accepted.progress);
     if (is_finished_) return;
     is_streaming_ = true;
-    for (const Unit& frame : references_.start_connection(session_, accepted.progress.next_sequence.video))
-      connection_.send(PublishUnit{frame});
     window_.for_each([this](const Unit& unit) { send_unit(unit); });
     if (is_end_requested_) connection_.send(PublishEnd{});
   }
 
   bool is_behind(const PublishProgress& progress) const {
     return std::ranges::any_of(all_sources, [&](Source source) {
-      return progress.next_sequence[source] < settled_sequence_[source];
+      return progress.next_sequence[source] < settled_.end_sequence[source];
     });
   }
 
   void apply_progress(const PublishProgress& progress) {
-    settled_sequence_ = progress.next_sequence;
+    settled_.end_sequence = progress.next_sequence;
     rejected_ranges_.insert(rejected_ranges_.end(), progress.rejected.begin(), progress.rejected.end());
-    ring_.apply_progress(progress);
+    ring_.add_rejections(progress.rejected);
     while (auto unit = window_.pop_below(progress.next_sequence)) {
       const Source source = unit->source;
-      // The units of a suspension are rejected without being forwarded.
-      min_unsent_sequence_[source] = std::max(min_unsent_sequence_[source], unit->sequence + 1);
-      first_unsent_sequence_[source] = std::max(first_unsent_sequence_[source], unit->sequence + 1);
       const auto reason = find_reject_reason(*unit);
       if (!reason) {
-        timestamp_offset_ = progress.timestamp_offset;
+        settled_.timestamp_offset = progress.timestamp_offset;
         acknowledged_timestamps_[source] = unit->timestamp + progress.timestamp_offset;
         ring_.add_unit({*unit}, runtime_.now());
       }
@@ -215,15 +199,8 @@ class Publisher::Impl {
   void handle_loss(const Error& cause) {
     is_streaming_ = false;
     if (is_retryable(cause)) {
-      if (is_incarnation_lost(cause.code) && session_.resumed_incarnation != ChannelId::none) {
-        leave_incarnation();
-        if (connection_.is_accepted()) references_.record_reported_loss(session_.attempt + 1);
-        // The publisher reconnects to the same ingest, which knows the next incarnation. Another ingest may
-        // be in a partition with the lost log.
-        connection_.reconnect_after(0us);
-      } else {
-        connection_.retry_connection(cause);
-      }
+      if (cause.code == ErrorCode::incarnation_lost) restart_session();
+      connection_.retry_connection(cause);
       notifications_.interruption = cause;
     } else {
       finish(cause);
@@ -235,24 +212,16 @@ class Publisher::Impl {
     const ErrorCode code = error.code;
     // A channel that has been live waits for capacity, unless the cluster has ended it.
     if (code == ErrorCode::capacity_exhausted) return has_been_accepted_ && error.retry_after > 0us;
-    return code == ErrorCode::unavailable || is_incarnation_lost(code) || code == ErrorCode::too_slow;
+    if (code == ErrorCode::incarnation_lost) return !settled_.timestamp_offset;
+    return code == ErrorCode::unavailable || code == ErrorCode::too_slow;
   }
 
-  void leave_incarnation() {
-    abandon_units(first_unsent_sequence_, UnitOutcome::unknown);
-    if (timestamp_offset_) {
-      lost_incarnation_ = std::exchange(session_.resumed_incarnation, ChannelId::none);
-      session_.timestamp_offset = *timestamp_offset_;
-    } else {
-      // The cluster chooses an offset for a new session.
-      session_ = {.id = generate_session_id()};
-      is_continuation_ = true;
-      references_ = {};
-    }
-    session_.first_sequence = first_unsent_sequence_;
+  /// The incarnation has ended before its first unit, so the window starts a new one.
+  void restart_session() {
+    session_ = {.id = generate_session_id(), .first_sequence = settled_.end_sequence};
+    settled_ = {.end_sequence = session_.first_sequence};
     rejected_ranges_.clear();
     ring_ = {};
-    acknowledged_timestamps_ = {};
   }
 
   void finish(const Error& cause) {
@@ -276,7 +245,6 @@ class Publisher::Impl {
   }
 
   void add_outcome(Unit unit, UnitOutcome outcome, std::optional<RejectReason> reason) {
-    references_.record_outcome(unit, options_.channel.format);
     if (handlers_->on_outcome) notifications_.outcomes.push_back({std::move(unit), outcome, reason});
   }
 
@@ -303,29 +271,21 @@ class Publisher::Impl {
   PublisherOptions options_;
   std::shared_ptr<Handlers> handlers_;
   PublisherSession session_;
-  ChannelId lost_incarnation_ = ChannelId::none;
   /// See PublishAsWaitingBackup.
   ChannelId awaited_incarnation_ = ChannelId::none;
-  /// Unknown until a unit is acknowledged.
-  std::optional<Duration> timestamp_offset_;
   /// See PublishRequest.
+  SettledInput settled_;
   PerSource<std::optional<SourceTime>> acknowledged_timestamps_;
 
   UnitWindow window_;
   UnitRing ring_;
-  ReferenceResender references_;
   PerSource<uint64_t> next_sequence_;
   /// No merger can have a unit from here on.
   PerSource<uint64_t> first_unsent_sequence_;
-  /// PublishForwarded says nothing about the units below: they are settled, or were on an earlier connection.
-  PerSource<uint64_t> min_unsent_sequence_;
-  PerSource<uint64_t> settled_sequence_;
   std::vector<RejectedRange> rejected_ranges_;
   Notifications notifications_;
 
   bool has_been_accepted_ = false;
-  /// See PublishAsContinuation.
-  bool is_continuation_ = false;
   /// The current connection is accepted and has carried every unit of the window.
   bool is_streaming_ = false;
   /// The latest request was a hedge.

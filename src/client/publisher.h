@@ -23,7 +23,7 @@ enum class UnitOutcome : uint8_t {
   acknowledged,
   /// The unit appears in no output.
   rejected,
-  /// Sent to an incarnation that lost its quorum, or before a final refusal; it is not resent.
+  /// It was sent, but a final refusal has preceded its acknowledgement.
   unknown,
 };
 

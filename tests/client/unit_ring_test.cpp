@@ -6,7 +6,6 @@ namespace tracksplit {
 namespace {
 
 using testing::ElementsAre;
-using testing::IsEmpty;
 
 /// Each source has a unit every 100 ms, and the video a keyframe every 2 s.
 class UnitRingTest : public testing::Test {
@@ -28,12 +27,13 @@ class UnitRingTest : public testing::Test {
   }
   std::vector<uint64_t> list_sequences(Source source, PerSource<uint64_t> next_sequence = {}) const {
     std::vector<uint64_t> sequences;
-    for (const StampedUnit& stamped : ring.list_replay(next_sequence).units) {
+    for (const StampedUnit& stamped : ring.list_units({next_sequence, no_end})) {
       if (stamped.unit.source == source) sequences.push_back(stamped.unit.sequence);
     }
     return sequences;
   }
 
+  static constexpr PerSource<uint64_t> no_end{UINT64_MAX, UINT64_MAX};
   UnitRing ring;
   uint64_t keyframe_interval = 20;
   Duration timestamp_step{};
@@ -45,6 +45,7 @@ TEST_F(UnitRingTest, KeepsFiveSecondsAndTheFramesBackToAKeyframe) {
   EXPECT_EQ(list_sequences(Source::audio).front(), 155);
   EXPECT_EQ(list_sequences(Source::video).front(), 140);
   EXPECT_EQ(ring.get_payload_byte_count(), (51 + 66) * payload.size());
+  EXPECT_EQ(ring.get_summary().expired_end, (PerSource<uint64_t>{140, 155}));
 }
 
 TEST_F(UnitRingTest, KeepsWhatASlowOutputHasNotReleased) {
@@ -70,30 +71,23 @@ TEST_F(UnitRingTest, SlideOutlastsItsAudio) {
 }
 
 TEST_F(UnitRingTest, ReplayContinuesTheLogInOrderWithStampsAndSharedPayloads) {
-  ring.apply_progress({.timestamp_offset = 7s});
-  EXPECT_EQ(ring.list_replay({}).timestamp_offset, std::nullopt);
-  add_units(0, 25);
-  const UnitRing::Replay replay = ring.list_replay({23, 24});
-  ASSERT_EQ(replay.units.size(), 3);
-  EXPECT_EQ(replay.units[0].unit.sequence, 23);
-  EXPECT_EQ(replay.units[1].unit.source, Source::video);
-  EXPECT_EQ(replay.units[2].unit.source, Source::audio);
-  EXPECT_EQ(replay.units[0].arrival.time.unix_time, 2300ms);
-  EXPECT_EQ(replay.units[0].unit.payload.data(), payload.data());
-  EXPECT_EQ(replay.timestamp_offset, 7s);
-  ASSERT_EQ(replay.reference_frames.size(), 3);
-  EXPECT_EQ(replay.reference_frames.front().sequence, 20);
-  EXPECT_THAT(ring.list_replay({20, 0}).reference_frames, IsEmpty());
+  add_units(0, 30);
+  const std::vector<StampedUnit> units = ring.list_units({{23, 24}, {25, 25}});
+  ASSERT_EQ(units.size(), 3);
+  EXPECT_EQ(units[0].unit.sequence, 23);
+  EXPECT_EQ(units[1].unit.source, Source::video);
+  EXPECT_EQ(units[2].unit.source, Source::audio);
+  EXPECT_EQ(units[0].arrival.time.unix_time, 2300ms);
+  EXPECT_EQ(units[0].unit.payload.data(), payload.data());
 }
 
 TEST_F(UnitRingTest, RejectedUnitsAreReplacedByTheirRange) {
-  ring.apply_progress({.rejected = {{Source::audio, RejectReason::late, 1, 2}}});
-  ring.apply_progress({.rejected = {{Source::audio, RejectReason::late, 1, 3}}});
+  ring.add_rejections({{Source::audio, RejectReason::late, 1, 2}});
+  ring.add_rejections({{Source::audio, RejectReason::late, 1, 3}});
   add_units(0, 4);
   EXPECT_THAT(list_sequences(Source::audio), ElementsAre(0, 3));
-  EXPECT_THAT(ring.list_replay({}).rejected,
+  EXPECT_THAT(ring.get_summary().rejected,
               ElementsAre(RejectedRange{Source::audio, RejectReason::late, 1, 3}));
-  EXPECT_THAT(ring.list_replay({0, 3}).rejected, IsEmpty());
 }
 
 TEST_F(UnitRingTest, UnitsOfAnotherIngestLeaveAHole) {
@@ -101,20 +95,20 @@ TEST_F(UnitRingTest, UnitsOfAnotherIngestLeaveAHole) {
   add_units(5, 7);
   add_units(6, 7);
   EXPECT_THAT(list_sequences(Source::video), ElementsAre(0, 1, 2, 5, 6));
-  EXPECT_THAT(ring.list_replay({6, 6}).reference_frames, IsEmpty());
+  EXPECT_EQ(ring.get_summary().expired_end, PerSource<uint64_t>{});
 }
 
 TEST_F(UnitRingTest, SizeIsBounded) {
   payload = Bytes::allocate(max_payload_size);
   add_units(0, 30);
-  EXPECT_EQ(ring.get_payload_byte_count(), UnitRing::max_payload_byte_count);
+  EXPECT_EQ(ring.get_payload_byte_count(), max_ring_byte_count);
   EXPECT_THAT(list_sequences(Source::video), ElementsAre(26, 27, 28, 29));
 }
 
 TEST_F(UnitRingTest, CountIsBounded) {
   keyframe_interval = UINT64_MAX;
-  add_units(0, UnitRing::max_unit_count, 0us);
-  EXPECT_EQ(ring.list_replay({}).units.size(), UnitRing::max_unit_count);
+  add_units(0, max_ring_unit_count, 0us);
+  EXPECT_EQ(ring.list_units({{}, no_end}).size(), max_ring_unit_count);
 }
 
 }  // namespace

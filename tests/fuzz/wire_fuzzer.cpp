@@ -7,10 +7,10 @@
 #include "base/net/frame_splitter.h"
 #include "protocol/peer/activity_messages.h"
 #include "protocol/peer/control_messages.h"
-#include "protocol/peer/handover_messages.h"
 #include "protocol/peer/lease_messages.h"
 #include "protocol/peer/link_messages.h"
 #include "protocol/peer/reachability_messages.h"
+#include "protocol/peer/replay_messages.h"
 #include "protocol/peer/replication_messages.h"
 #include "protocol/peer/stream_messages.h"
 #include "protocol/stored/cluster_event.h"
@@ -63,8 +63,8 @@ constexpr auto all_message_checks = message_checks<
     RecoveryQuery, RecoveryAnswer, RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply,
     RelayedClocks, IngestClock, WatchLeader, UnwatchLeader, LeaderNotice, CloseStream, OpenInput, InputUnit,
     EndInput, InputProgress, Subscribe, ReportAudience, SubscribeAccepted, VideoPart, AudioPart, OutputEnded,
-    SwitchServer, ServerBusy, MergerLag, ReferenceFrame, InterruptedSession, CarriedUnits, FetchCarriedUnits,
-    SessionChange, ReportActivity, RepeatActivity, ReportUnreachable, EventQuery, EventPage, LogEntry>;
+    SwitchServer, ServerBusy, MergerLag, ReplayOffer, ReplayRequest, ReplayUnit, ReplayEnd, PublishReplayEnd,
+    ReportActivity, RepeatActivity, ReportUnreachable, EventQuery, EventPage, LogEntry>;
 
 /// Returns the frames of `stream`, encoded again, and the text of the error that ended it.
 std::string split_stream(const Bytes& stream, size_t read_size) {

@@ -4,8 +4,8 @@
 
 #include "base/net/frame_splitter.h"
 #include "protocol/peer/control_messages.h"
-#include "protocol/peer/handover_messages.h"
 #include "protocol/peer/lease_messages.h"
+#include "protocol/peer/replay_messages.h"
 #include "protocol/peer/replication_messages.h"
 #include "protocol/peer/takeover_messages.h"
 
@@ -23,14 +23,14 @@ bool may_send(Role role, MessageType type) {
     case OpenChannel::type:
     case OpenInput::type:
     case InputUnit::type:
-    case ReferenceFrame::type:
     case EndInput::type:
     case SuspendInput::type:
     case InputDeferred::type:
     case RequestTakeover::type:
     case IngestSealed::type:
-    case InterruptedSession::type:
-    case CarriedUnits::type:
+    case ReplayOffer::type:
+    case ReplayUnit::type:
+    case ReplayEnd::type:
       return role == Role::ingest;
     case Subscribe::type:
       return role == Role::edge;

@@ -109,7 +109,9 @@ void read_publish_policy(const ConfigTable& table, const std::vector<PipelineCon
 
 void read_ingest(const ConfigTable& table, IngestOptions& options) {
   table.read("max_connection_count", options.max_connection_count, 1);
-  table.read("quorum_loss_timeout_s", options.quorum_loss_timeout, 1s);
+  // Configurations of releases up to 0.4.0 may set it.
+  Duration unused_timeout{};
+  table.read("quorum_loss_timeout_s", unused_timeout, 1s);
   table.read("ack_batching_utilization", options.ack_batching_utilization, 0, 1);
 }
 

@@ -18,6 +18,7 @@ void InputState::apply_record(const SessionRecord& record) {
     replaced_session_ids.erase(replaced_session_ids.begin());
   if (session_id != 0) replaced_session_ids.push_back(session_id);
   session_id = record.session_id;
+  session_term = record.term;
   has_session_offset = false;
   rejected.clear();
   // Another encoder's delta frames cannot reference the previous one's.
@@ -93,6 +94,30 @@ void InputState::apply_record(const EndRecord& record) {
   is_ended = true;
   is_interrupted = record.is_interrupted;
   for (const Source source : all_sources) sources[source].gap_until = SourceTime::max();
+}
+
+void InputState::apply_record(const LossRecord& record) {
+  if (record.end_sequence.video > sources.video.next_sequence) gop_frame_count = 0;
+  for (const Source source : all_sources)
+    sources[source].next_sequence = std::max(sources[source].next_sequence, record.end_sequence[source]);
+}
+
+void InputState::apply_record(const GenerationRecord& record) {
+  if (record.is_lossless) return;
+  cut_generation_number = record.generation_number;
+  is_timeline_unconfirmed = true;
+}
+
+void InputState::apply_record(const TimelineConfirmationRecord& record) {
+  is_timeline_unconfirmed = false;
+  if (record.skipped_duration == 0us) return;
+  last_skip = record;
+  total_skipped_duration += record.skipped_duration;
+}
+
+SourceTime InputState::to_retention_time(SourceTime output_time) const {
+  return output_time - total_skipped_duration +
+         (output_time < last_skip.skip_end ? last_skip.skipped_duration : 0us);
 }
 
 bool InputState::has_replaced_session(uint64_t id) const {

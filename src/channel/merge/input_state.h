@@ -53,6 +53,15 @@ struct InputState {
   ArrivalShift unused_arrival_shift;
   /// Of each source's last unit.
   PerSource<std::optional<ArrivalStamp>> last_arrivals;
+  /// See SessionRecord::term.
+  Term session_term{};
+  /// Of the latest lossy takeover, or zero.
+  uint32_t cut_generation_number = 0;
+  /// No TimelineConfirmationRecord has followed that takeover.
+  bool is_timeline_unconfirmed = false;
+  /// The latest one that has skipped time, and the sum of all.
+  TimelineConfirmationRecord last_skip;
+  Duration total_skipped_duration{};
 
   void apply_record(const SessionRecord& record);
   void apply_record(const TimestampOffsetRecord& record);
@@ -62,6 +71,9 @@ struct InputState {
   void apply_record(const GapRecord& record);
   void apply_record(const EndRecord& record);
   void apply_record(const PauseRecord& record) { pause = record; }
+  void apply_record(const LossRecord& record);
+  void apply_record(const TimelineConfirmationRecord& record);
+  void apply_record(const GenerationRecord& record);
   void reject_units(Source source, RejectReason reason, uint64_t end_sequence);
 
   std::optional<SourceTime> find_last_timestamp() const {
@@ -70,6 +82,8 @@ struct InputState {
   PerSource<uint64_t> get_next_sequences() const {
     return {sources.video.next_sequence, sources.audio.next_sequence};
   }
+  /// Returns `output_time` without the time that the timeline has skipped before it.
+  SourceTime to_retention_time(SourceTime output_time) const;
   bool has_replaced_session(uint64_t id) const;
   /// True if this log has certainly never held the session.
   bool is_session_unknown(uint64_t id) const;

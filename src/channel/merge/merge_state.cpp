@@ -195,7 +195,7 @@ bool MergeState::is_checkpoint_due() const {
 CheckpointRecord MergeState::create_checkpoint(LogIndex commit_index) const {
   CheckpointRecord checkpoint{.replay_from = next_index_,
                               .next_bundle = outputs_.get_fastest_bundle(),
-                              .output_time = get_outputs().slowest_time,
+                              .output_time = input_.to_retention_time(get_outputs().slowest_time),
                               .commit_index = commit_index,
                               .has_stream_end = input_.is_ended};
   ChannelSnapshot snapshot{

@@ -40,12 +40,6 @@ LogIndex Replicator::get_synced_index(NodeId peer) const {
   return follower == nullptr ? LogIndex{} : follower->synced_index;
 }
 
-LogIndex Replicator::compute_replicated_index() const {
-  LogIndex index = log_.get_synced_index();
-  for (const Follower& follower : followers_) index = std::min(index, follower.synced_index);
-  return index;
-}
-
 LogIndex Replicator::compute_two_disk_index(LogIndex own_synced_index) const {
   LogIndex highest = own_synced_index;
   LogIndex second_highest{};

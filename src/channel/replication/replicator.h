@@ -25,8 +25,6 @@ class Replicator {
   void prefetch_members() const { prefetch_elements(followers_); }
 
   LogIndex get_synced_index(NodeId peer) const;
-  /// Returns the highest index that every member has synced.
-  LogIndex compute_replicated_index() const;
   /// Returns the highest index that two members have synced, counting the leader and the learners.
   LogIndex compute_two_disk_index(LogIndex own_synced_index) const;
   /// `peer` receives each entry as it is appended, and has synced nearly all of them.

@@ -223,7 +223,8 @@ GenerationRecord Takeover::make_record(std::vector<BundleIndex> shared_bundle_en
       .cut = {generation_.id, std::move(shared_bundle_ends), is_lossless ? std::nullopt : released_bound_},
       .membership = make_membership(generation_),
       .is_lossless = is_lossless,
-      .shared_index = shared_index};
+      .shared_index = shared_index,
+      .generation_number = get_generation_number(generation_.term)};
 }
 
 }  // namespace tracksplit

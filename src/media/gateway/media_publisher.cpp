@@ -88,8 +88,6 @@ const char* MediaPublisher::take_loss() {
     return "was delayed because its converter failed and was restarted";
   if (std::exchange(has_rejected_video_, false))
     return "sends video that is too late for the output, which skips it up to the next keyframe";
-  if (std::exchange(has_unknown_outcome_, false))
-    return "may have lost the frames that were on their way to mergers when those failed";
   return nullptr;
 }
 
@@ -225,7 +223,6 @@ void MediaPublisher::publish_unit(Unit unit) {
 void MediaPublisher::handle_outcome(const Unit& unit, UnitOutcome outcome,
                                     std::optional<RejectReason> reason) {
   lost_unit_count_ += outcome == UnitOutcome::acknowledged ? 0 : 1;
-  has_unknown_outcome_ |= outcome == UnitOutcome::unknown;
   progress_time_ = context_.loop.get_observed_time();
   if (unit.source != Source::video || reason != RejectReason::late) return;
   has_rejected_video_ = true;

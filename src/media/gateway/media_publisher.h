@@ -104,7 +104,6 @@ class MediaPublisher {
   /// Of the last published keyframe; empty while a new one is requested.
   std::optional<SourceTime> last_keyframe_time_;
   bool has_rejected_video_ = false;
-  bool has_unknown_outcome_ = false;
   bool is_normalizer_finished_ = false;
   /// False for the frames whose measurement showed that the video must be scaled down.
   bool is_picture_reserved_ = true;

@@ -49,8 +49,18 @@ struct PublisherSession {
   ChannelId resumed_incarnation = ChannelId::none;
   /// The sequence numbers at which the session starts, if the incarnation does not know it yet.
   PerSource<uint64_t> first_sequence;
-  /// The offset to continue with when a session moves to a new incarnation; otherwise zero.
+  /// The offset to start with in a channel that has had no unit; usually zero.
   Duration timestamp_offset{};
+};
+
+/// What a session has been told of its units, so that a log which has lost some of them can be completed.
+struct SettledInput {
+  /// Of the latest leader that has answered the session; zero if unknown. No earlier one may acknowledge.
+  Term term{};
+  /// The units before these sequence numbers are acknowledged or rejected.
+  PerSource<uint64_t> end_sequence;
+  /// Empty until a unit is acknowledged.
+  std::optional<Duration> timestamp_offset;
 };
 
 struct PublishRequest {
@@ -59,10 +69,12 @@ struct PublishRequest {
   ChannelRequest channel;
   std::string token;
   PublisherSession session;
-  /// The incarnation for which the publisher received incarnation_lost, or none.
+  /// Ignored. Clients up to 0.4.0 set it after incarnation_lost.
   ChannelId lost_incarnation = ChannelId::none;
   /// Of the last units that `session.resumed_incarnation` has acknowledged, with the session's offset.
   PerSource<std::optional<SourceTime>> acknowledged_timestamps;
+  /// Set by a publisher that understands the messages in replay_messages.h.
+  std::optional<SettledInput> settled;
 };
 
 enum class RejectReason : uint8_t {
@@ -142,9 +154,7 @@ struct PublishAsBackup {
   static constexpr MessageType type = 15;
 };
 
-/// Precedes the PublishRequest of a new session that replaces one of a lost incarnation. Like a request with
-/// `lost_incarnation`, it never takes the channel over: it may be a delayed one of an encoder that has
-/// restarted.
+/// Ignored. Clients up to 0.4.0 send it before the PublishRequest that follows incarnation_lost.
 struct PublishAsContinuation {
   static constexpr MessageType type = 17;
 };

@@ -55,12 +55,10 @@ struct OpenInput {
   static constexpr size_t base_field_count = 6;
   StreamKey stream;
   PublisherSession session;
-  /// The session comes from a lost incarnation, so its timestamp_offset continues that timeline.
-  bool has_timestamp_offset = false;
+  /// The ingest's seal. A leader of a lower term refuses the request.
+  Term min_term{};
   /// See PublishAsBackup.
   bool is_backup = false;
-  /// See PublishAsContinuation.
-  bool is_continuation = false;
   /// The backup has reported input since its previous request.
   bool has_new_input = false;
   /// Opens nothing. The leader answers with channel_ended if the input has ended, or else invalid_request.
@@ -88,15 +86,6 @@ struct InputUnit {
 struct IngestClock {
   static constexpr MessageType type = 341;
   ClockReading reading;
-};
-
-/// One frame of the group of pictures that a session last sent to a lost incarnation, in order. It lets the
-/// next incarnation accept the session's delta frames without waiting for a keyframe.
-struct ReferenceFrame {
-  static constexpr MessageType type = 314;
-  StreamKey stream;
-  uint64_t session_id = 0;
-  Unit unit;
 };
 
 struct EndInput {
@@ -137,10 +126,13 @@ struct InputProgress {
   std::optional<Error> end_cause;
   /// Set while the log says so, for a publisher that has reconnected.
   std::optional<InputSuspension> suspension;
-  /// Every replica has synced the units before these sequence numbers.
-  PerSource<uint64_t> replicated_end;
   /// See PublishRetention.
   Duration replay_duration{};
+  /// Only in the first progress of a stream: the leader's term, and the sessions before this one.
+  Term term{};
+  std::vector<uint64_t> replaced_session_ids;
+  /// Every output has released the bundles up to this time. It is sent when it has advanced noticeably.
+  std::optional<SourceTime> released_time;
 };
 
 /// Sent to ingests, edges and mergers when it changes. Ingests limit the units in flight of each channel

@@ -51,6 +51,8 @@ struct SessionRecord {
   static constexpr size_t base_field_count = 2;
   uint64_t session_id = 0;
   PerSource<uint64_t> first_sequence;
+  /// Of the leader that accepted the session, which is an earlier one if a takeover had cut the session.
+  Term term{};
 };
 
 /// Precedes the first unit of a session; that session's units are logged with the offset applied.
@@ -184,6 +186,8 @@ struct GenerationRecord {
   bool is_lossless = false;
   /// Up to this entry, the log's previous generation has committed no different one.
   LogIndex shared_index{};
+  /// Of this entry's term.
+  uint32_t generation_number = 0;
 };
 
 /// No reachable node holds the acknowledged units of each source from its next sequence number up to
@@ -195,13 +199,21 @@ struct LossRecord {
   std::vector<LostRange> ranges;
 };
 
+/// After a lossy takeover: the following units are later than all that earlier generations have released.
+/// Either their session has resumed, or the timeline skips to ChannelEntry::timeline_floor.
+struct TimelineConfirmationRecord {
+  /// The source time that is skipped, up to `skip_end`. Retention does not count it.
+  Duration skipped_duration{};
+  SourceTime skip_end;
+};
+
 /// The order of alternatives is part of the stored format: add new ones at the end. A record of a later
 /// release is stored and replicated, and has no effect.
-using Record =
-    std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord, TimestampOffsetRecord,
-                 UnitRecord, RejectionRecord, GapRecord, GrantRecord, DecisionRecord, EndRecord,
-                 BarrierRecord, UnknownAlternative, CandidateRecord, SuspensionRecord, PauseRecord,
-                 RetainedFrameRecord, VideoRestartRecord, ArrivalRecord, GenerationRecord, LossRecord>;
+using Record = std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord,
+                            TimestampOffsetRecord, UnitRecord, RejectionRecord, GapRecord, GrantRecord,
+                            DecisionRecord, EndRecord, BarrierRecord, UnknownAlternative, CandidateRecord,
+                            SuspensionRecord, PauseRecord, RetainedFrameRecord, VideoRestartRecord,
+                            ArrivalRecord, GenerationRecord, LossRecord, TimelineConfirmationRecord>;
 
 struct LogEntry {
   Term term{};

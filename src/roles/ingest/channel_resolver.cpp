@@ -12,20 +12,13 @@ namespace tracksplit {
 //   2. The encoder restarts, and publishes through another ingest.
 //   3. The first request arrives, directly followed by the close of its connection.
 void ChannelResolver::start_resolution(bool may_take_over) {
-  lost_incarnation_ = request_.lost_incarnation;
   if (request_.session.resumed_incarnation != ChannelId::none) {
     set_state(State::awaiting_directory);
     return resolve_resumed_incarnation();
   }
   const ChannelEntry* entry = context_.directory.find_channel_by_name(request_.channel.name);
   const bool is_live = entry != nullptr && entry->state == ChannelState::live;
-  if (may_take_over && is_live && lost_incarnation_ == ChannelId::none)
-    return set_state(State::delaying_takeover);
-  resolve_name();
-}
-
-void ChannelResolver::resolve_successor(ChannelId lost_incarnation) {
-  lost_incarnation_ = lost_incarnation;
+  if (may_take_over && is_live) return set_state(State::delaying_takeover);
   resolve_name();
 }
 
@@ -41,10 +34,6 @@ std::optional<std::string> ChannelResolver::find_redirect_reason() const {
     return fmt::format("this ingest does not know incarnation={}",
                        to_integer(request_.session.resumed_incarnation));
   }
-  if (state_ == State::awaiting_admission && lost_incarnation_ != ChannelId::none &&
-      get_state_age() >= timing.heartbeat_interval && !context_.directory.is_coordinator_responsive()) {
-    return "this ingest cannot ask a coordinator for the channel's next incarnation";
-  }
   // The request was authorized without the channel's settings, so the publisher must repeat it.
   if (state_ == State::awaiting_admission && !context_.directory.is_coordinator_reachable() &&
       find_live_channel())
@@ -55,9 +44,7 @@ std::optional<std::string> ChannelResolver::find_redirect_reason() const {
 // A live channel needs no admission, so its publisher can be replaced while no coordinator is reachable.
 std::optional<ChannelId> ChannelResolver::find_live_channel() const {
   const ChannelEntry* entry = context_.directory.find_channel_by_name(request_.channel.name);
-  if (entry == nullptr || entry->state != ChannelState::live || entry->id <= lost_incarnation_ ||
-      !entry->config)
-    return std::nullopt;
+  if (entry == nullptr || entry->state != ChannelState::live || !entry->config) return std::nullopt;
   const ChannelRequest& reserved = entry->config->request;
   // The connection refuses an invalid takeover, which must not raise the reservation first.
   if (combine_reservations(reserved, request_.channel) != reserved && !validate_takeover(request_, reserved))
@@ -68,7 +55,7 @@ std::optional<ChannelId> ChannelResolver::find_live_channel() const {
 void ChannelResolver::resolve_name() {
   if (const std::optional<ChannelId> channel = find_live_channel()) return handlers_.on_result(*channel);
   set_state(State::awaiting_admission);
-  context_.directory.open_for_backup(request_.channel, {lost_incarnation_}, awaited_incarnation_,
+  context_.directory.open_for_backup(request_.channel, {}, awaited_incarnation_,
                                      lifetime_.guard_callback(handlers_.on_result));
 }
 

@@ -23,10 +23,8 @@ class ChannelResolver {
         awaited_incarnation_(awaited_incarnation),
         handlers_(std::move(handlers)) {}
 
-  /// `may_take_over` is false for a backup or a continuation.
+  /// `may_take_over` is false for a backup.
   void start_resolution(bool may_take_over);
-  /// Starts another resolution, whose result is an incarnation after `lost_incarnation`.
-  void resolve_successor(ChannelId lost_incarnation);
 
   // Call these two periodically while a resolution is pending.
   void handle_tick();
@@ -56,8 +54,6 @@ class ChannelResolver {
   Handlers handlers_;
   State state_ = State::idle;
   Instant state_start_time_;
-  /// The latest incarnation that the request must not resolve to.
-  ChannelId lost_incarnation_ = ChannelId::none;
   Lifetime lifetime_;
 };
 

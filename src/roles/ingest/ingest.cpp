@@ -34,6 +34,7 @@ class Ingest::Impl {
         leaders_(runtime, directory, links_,
                  {.on_leader =
                       [this](ChannelId channel, Link& link) {
+                        context_.histories.handle_leader(channel, link);
                         visit_channel(channel, [&](auto& publisher) { publisher.handle_leader(link); });
                       },
                   .on_leader_lost =
@@ -101,10 +102,10 @@ class Ingest::Impl {
                      {"error_count", counters.error_count},
                      {"switch_advice_count", counters.switch_advice_count},
                      {"redirect_count", counters.redirect_count},
-                     {"lost_incarnation_count", counters.lost_incarnation_count},
+                     {"replay_count", counters.replay_count},
                      {"suspension_count", counters.suspension_count}},
         .gauges = {{"open_connection_count", publishers_.size()},
-                   {"retained_byte_count", context_.rings.count_payload_bytes()},
+                   {"retained_byte_count", context_.histories.count_payload_bytes()},
                    {"utilization", context_.runtime.get_utilization()}},
         .details = {{"client_address", client_address_},
                     {"encoder_problem",
@@ -146,16 +147,22 @@ class Ingest::Impl {
 
   void handle_channel_change(ChannelId id) {
     leaders_.handle_channel_change(id);
+    visit_channel(id, [](auto& publisher) { publisher.handle_channel_change(); });
     if (context_.directory.find_channel(id) == nullptr) context_.rates_by_channel.erase(id);
   }
 
   void handle_link_frame(Link& link, const Frame& frame) {
     if (!link.is_dialed()) return;
-    const bool is_handled = dispatch_frame<InputProgress, InputOccupied, SessionChange, CloseStream>(
-        frame, [this](const auto& message) {
-          const auto found = publishers_.find(PublisherConnection::get_stream_owner(message.stream));
-          if (found != publishers_.end()) found->second->handle_message(message);
-        });
+    const bool is_handled =
+        dispatch_frame<InputProgress, InputOccupied, ReplayRequest, ReplayFinished, LogBehind, CloseStream>(
+            frame, [&]<class Message>(const Message& message) {
+              if constexpr (std::is_same_v<Message, ReplayRequest>) {
+                ++context_.counters.replay_count;
+                if (!message.is_for_publisher) context_.histories.handle_message(link, message);
+              }
+              const auto found = publishers_.find(PublisherConnection::get_stream_owner(message.stream));
+              if (found != publishers_.end()) found->second->handle_message(message);
+            });
     if (is_handled) return;
     dispatch_frame<MergerLag, MergerCutoff>(frame, [&](const auto& message) {
       if (overload_.handle_message(link.get_peer(), message))
@@ -219,9 +226,7 @@ class Ingest::Impl {
   void handle_tick() {
     for (const auto& [id, publisher] : publishers_) publisher->handle_tick();
     absl::erase_if(publishers_, [](const auto& item) { return item.second->is_closed(); });
-    context_.references.handle_tick();
-    context_.carrier.handle_tick();
-    context_.rings.drop_expired_rings(context_.runtime.get_observed_time());
+    context_.histories.drop_expired_histories(context_.runtime.get_observed_time());
     clock_announcer_.handle_tick();
   }
 

@@ -8,10 +8,8 @@
 #include "roles/ingest/ingest_options.h"
 #include "roles/ingest/overload_control.h"
 #include "roles/ingest/rate_enforcer.h"
-#include "roles/ingest/reference_forwarder.h"
 #include "roles/ingest/refusal_counter.h"
-#include "roles/ingest/session_rings.h"
-#include "roles/ingest/unit_carrier.h"
+#include "roles/ingest/session_histories.h"
 
 namespace tracksplit {
 
@@ -33,7 +31,7 @@ struct IngestCounters {
   uint64_t error_count = 0;
   uint64_t switch_advice_count = 0;
   uint64_t redirect_count = 0;
-  uint64_t lost_incarnation_count = 0;
+  uint64_t replay_count = 0;
   uint64_t suspension_count = 0;
 };
 
@@ -47,10 +45,8 @@ struct IngestContext {
   IngestCounters counters;
   RefusalCounter refusals;
   NodeClocks clocks{runtime};
-  SessionRings rings;
+  SessionHistories histories{leaders};
   std::set<std::pair<ChannelId, ConnectionId>> connections_by_channel;
-  ReferenceForwarder references{runtime, directory, leaders, options.links};
-  UnitCarrier carrier{runtime, directory, leaders};
   /// Of each live channel's latest closed connection, so that a reconnect does not restart the measurement.
   std::map<ChannelId, RateEnforcer> rates_by_channel;
   /// When should_refuse_resumption last returned true for each channel.

@@ -22,9 +22,6 @@ struct IngestOptions {
   std::string whip_address;
   /// Further connections are refused with `unavailable`.
   uint32_t max_connection_count = 4096;
-  /// How long a channel may lack a leader, although most of its mergers run, before it moves to a new
-  /// incarnation.
-  Duration quorum_loss_timeout = 5s;
   /// From this loop utilization on, a publisher gets one acknowledgement per 40 ms instead of one per commit.
   /// That saves most of the sends, but only a busy ingest should trade acknowledgement latency for it
   /// (journal/ingest-cost.md). The viewers' delay does not change.

@@ -4,21 +4,35 @@
 
 #include "base/core/check.h"
 #include "base/core/frame_samples.h"
+#include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
+
+LeaderStream::LeaderStream(const Runtime& runtime, ChannelId channel, const PublishRequest& request,
+                           bool is_backup, std::shared_ptr<SessionHistory> history)
+    : runtime_(runtime),
+      key_{channel},
+      session_(request.session),
+      rates_(request.channel.rates),
+      is_backup_(is_backup),
+      has_publisher_ring_(request.settled.has_value()),
+      is_resumption_pending_(request.session.resumed_incarnation != ChannelId::none),
+      history_(std::move(history)) {
+  history_->apply_request(request);
+}
 
 void LeaderStream::open(Link& link, uint64_t serial) {
   link_ = &link;
   key_.serial = serial;
   is_answered_ = false;
-  link.send(OpenInput{key_, session_, has_timestamp_offset_, is_backup_, is_continuation_,
-                      std::exchange(has_new_input_, false), is_probe_});
-  for (const Unit& frame : references_) link.send(ReferenceFrame{{key_.channel}, session_.id, frame});
+  history_->send_offer(link, key_, has_publisher_ring_);
+  link.send(
+      OpenInput{key_, session_, get_min_term(), is_backup_, std::exchange(has_new_input_, false), is_probe_});
   deferred_units_.clear();
   window_.for_each([&](const Unit& unit) { deferred_units_.push_back(unit); });
-  sent_end_ = settled_end_;
-  is_suspension_due_ = !suspension_reason_.empty() || discarded_end_.video > settled_end_.video ||
-                       discarded_end_.audio > settled_end_.audio;
+  sent_end_ = history_->get_settled().end_sequence;
+  is_suspension_due_ = !suspension_reason_.empty() || discarded_end_.video > sent_end_.video ||
+                       discarded_end_.audio > sent_end_.audio;
   is_end_due_ = is_end_sent_;
   send_times_.clear();
   flush_messages();
@@ -31,6 +45,25 @@ void LeaderStream::close(bool should_notify) {
   set_queue(nullptr);
 }
 
+void LeaderStream::seal(Term term) {
+  seal_term_ = term;
+  if (!is_answered_ || get_leader_term() < term) close(true);
+}
+
+std::optional<SourceTime> LeaderStream::get_released_bound() const {
+  std::optional<SourceTime> bound = history_->get_last_timestamp();
+  const std::optional<Duration> offset = history_->get_settled().timestamp_offset;
+  if (!offset) return std::nullopt;
+  for (const Source source : all_sources) {
+    for (const UnitTime& unit : unit_times_[source]) {
+      if (unit.sequence < forwarded_end_[source])
+        bound = std::max(bound, std::optional(unit.timestamp + *offset));
+    }
+  }
+  // Another ingest may have forwarded the publisher's window.
+  return bound && is_resumption_pending_ ? *bound + max_output_delay / 2 : bound;
+}
+
 void LeaderStream::send_unit(Unit unit, const ArrivalStamp& arrival) {
   TRACKSPLIT_CHECK(!is_end_sent_);
   if (unit.source == Source::video) sample_frame(FramePoint::ingest_received, key_.channel, unit.timestamp);
@@ -38,7 +71,7 @@ void LeaderStream::send_unit(Unit unit, const ArrivalStamp& arrival) {
   if (runtime_.now() < backlog_deadline_) backlog_end_[unit.source] = unit_times_[unit.source].back();
   InputUnit message{key_, std::move(unit), arrival};
   if (link_ != nullptr) {
-    if (queue_ == nullptr && !has_deferred_units() && !is_holding_units()) {
+    if (queue_ == nullptr && !has_deferred_units()) {
       send_to_leader(message);
     } else {
       deferred_units_.push_back(message.unit);
@@ -46,21 +79,6 @@ void LeaderStream::send_unit(Unit unit, const ArrivalStamp& arrival) {
     }
   }
   window_.push(std::move(message.unit));
-}
-
-void LeaderStream::forward_reference(const Unit& unit) {
-  const uint64_t first_sequence = session_.first_sequence.video;
-  if (unit.source != Source::video || unit.sequence >= first_sequence ||
-      settled_end_.video > first_sequence || references_.size() == max_gop_frame_count ||
-      reference_size_ + unit.payload.size() > max_gop_size)
-    return;
-  // The validator skips repeated units.
-  if (!references_.empty() &&
-      (unit.sequence != references_.back().sequence + 1 || unit.timestamp <= references_.back().timestamp))
-    return;
-  reference_size_ += unit.payload.size();
-  references_.push_back(unit);
-  if (link_ != nullptr) link_->send(ReferenceFrame{{key_.channel}, session_.id, unit});
 }
 
 void LeaderStream::discard_unit(const Unit& unit) {
@@ -123,14 +141,8 @@ void LeaderStream::send_suspension(const PerSource<uint64_t>& end_sequence, cons
     sent_end_[source] = std::max(sent_end_[source], end_sequence[source]);
 }
 
-bool LeaderStream::is_holding_units() const {
-  if (!is_backup_ || link_ == nullptr) return false;
-  // A SendQueue bounds the units in flight itself, and its overloaded leader is often late.
-  return !is_answered_ || (queue_ == nullptr && !send_times_.empty() && !link_->is_responsive());
-}
-
 void LeaderStream::flush_messages() {
-  if (link_ == nullptr || (has_deferred_units() && is_holding_units())) return;
+  if (link_ == nullptr) return;
   if (queue_ != nullptr && has_deferred_units()) return queue_->schedule_send();
   send_deferred_units(deferred_units_.size());
 }
@@ -160,9 +172,7 @@ size_t LeaderStream::count_units_in(Duration duration) const {
 }
 
 Duration LeaderStream::get_deferred_time() const {
-  return deferred_units_.empty() || is_holding_units()
-             ? 0us
-             : runtime_.now() - get_unit_time(deferred_units_.front()).time;
+  return deferred_units_.empty() ? 0us : runtime_.now() - get_unit_time(deferred_units_.front()).time;
 }
 
 const LeaderStream::UnitTime& LeaderStream::get_unit_time(const Unit& unit) const {
@@ -181,25 +191,6 @@ Duration LeaderStream::get_lateness() const {
   return lateness;
 }
 
-CarriedUnits LeaderStream::list_carried_units() const {
-  if (!is_backup_) return retained_units_.create_message(key_.channel, session_);
-  // A backup continues the successor after the units in flight, and its encoder cannot send them again.
-  CarriedUnits message = list_forwarded_units();
-  for (const Source source : all_sources)
-    message.end_sequence[source] = std::max(message.end_sequence[source], forwarded_end_[source]);
-  return message;
-}
-
-CarriedUnits LeaderStream::list_forwarded_units() const {
-  CarriedUnits message = retained_units_.create_message(key_.channel, session_);
-  window_.for_each([&](const Unit& unit) {
-    if (unit.sequence >= forwarded_end_[unit.source]) return;
-    message.units.push_back(unit);
-    message.arrivals.push_back(get_unit_time(unit).arrival);
-  });
-  return message;
-}
-
 void LeaderStream::apply_progress(const InputProgress& message) {
   const PublishProgress& progress = message.progress;
   is_answered_ = true;
@@ -207,29 +198,18 @@ void LeaderStream::apply_progress(const InputProgress& message) {
     backlog_deadline_ = runtime_.now() + default_timing.get_reply_timeout();
   // From now on a leader that does not know the session must refuse it instead of letting it take over.
   session_.resumed_incarnation = key_.channel;
-  if (progress.next_sequence.video > session_.first_sequence.video) references_.clear();
+  timestamp_offset_ = progress.timestamp_offset;
+  history_->apply_progress(message);
   const size_t previous_count = window_.size();
-  for (const auto& range : progress.rejected)
-    rejected_end_[range.source] = std::max(rejected_end_[range.source], range.end_sequence);
-  if (ring_ != nullptr) {
-    ring_->apply_progress(progress);
-    ring_->set_replay_duration(message.replay_duration);
-  }
   while (auto unit = window_.pop_below(progress.next_sequence)) {
     const Source source = unit->source;
     const ArrivalStamp arrival = unit_times_[source].front().arrival;
     unit_times_[source].pop_front();
     served_times_[source] += unit->get_duration();
-    if (unit->sequence >= rejected_end_[source])
-      acknowledged_timestamps_[source] = unit->timestamp + progress.timestamp_offset;
-    ring_->add_unit({*unit, arrival}, runtime_.now());
-    retained_units_.add_unit(std::move(*unit), progress, arrival);
+    history_->add_unit({std::move(*unit), arrival}, progress.timestamp_offset, runtime_.now());
   }
-  retained_units_.apply_progress(message);
-  for (const Source source : all_sources) {
-    settled_end_[source] = std::max(settled_end_[source], progress.next_sequence[source]);
-    sent_end_[source] = std::max(sent_end_[source], settled_end_[source]);
-  }
+  for (const Source source : all_sources)
+    sent_end_[source] = std::max(sent_end_[source], progress.next_sequence[source]);
   // An earlier leader or ingest may have delivered units that are deferred here.
   const size_t unsent_count = std::erase_if(
       deferred_units_, [&](const Unit& unit) { return unit.sequence < progress.next_sequence[unit.source]; });

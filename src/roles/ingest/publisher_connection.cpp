@@ -32,10 +32,6 @@ PublisherConnection::PublisherConnection(IngestContext& context, ConnectionId id
                           [this](Error cause) {
                             if (stream_ && !pending_error_) end_stream(std::move(cause));
                           }),
-      outage_monitor_(context, request_.channel,
-                      [this] {
-                        if (stream_) check_leader();
-                      }),
       state_start_time_(context.runtime.get_observed_time()) {
   connection_->set_max_body_size(max_request_size);
   connection_->set_handlers({.on_frame = [this](const Frame& frame) { handle_frame(frame); },
@@ -54,18 +50,12 @@ void PublisherConnection::send(const Message& message) {
 
 void PublisherConnection::handle_frame(const Frame& frame) {
   last_frame_time_ = context_.runtime.get_observed_time();
-  if (state_ == State::leaving) {
-    dispatch_frame<PublishUnit>(frame, [this](const PublishUnit& message) {
-      if (!validator_.validate_fields(message.unit) && !validator_.append(message.unit))
-        handover_.keep_reference(message.unit);
-    });
-    return;
-  }
   try {
-    const bool is_known = dispatch_frame<PublishUnit, PublishRequest, PublishEnd, Heartbeat,
-                                         PublishAsWaitingBackup, PublishAsContinuation>(
-        frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
-    if (!is_known) throw ProtocolError("an ingest accepts only the types 2, 10, 12, 14, 15 and 17");
+    const bool is_known =
+        dispatch_frame<PublishUnit, PublishRequest, PublishEnd, Heartbeat, PublishAsWaitingBackup,
+                       PublishAsContinuation, PublishReplayUnit, PublishReplayEnd>(
+            frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
+    if (!is_known) throw ProtocolError("an ingest accepts only the types 2, 10, 12, 14, 15, 17, 42 and 44");
   } catch (const ProtocolError& error) {
     reject_input({.code = ErrorCode::malformed_message,
                   .message = fmt::format("invalid message of type={}: {}", frame.type, error.what())});
@@ -100,7 +90,7 @@ void PublisherConnection::handle_message(PublishRequest&& request) {
   if (is_resuming() && can_switch_ && context_.should_refuse_resumption(request_.session.resumed_incarnation))
     return close_with_error({.code = ErrorCode::unavailable, .message = "this ingest lacks CPU time"});
   set_state(State::resolving_channel);
-  resolver_.start_resolution(!is_backup() && !handover_.is_continuation());
+  resolver_.start_resolution(!is_backup());
 }
 
 void PublisherConnection::handle_message(PublishUnit&& message) {
@@ -109,21 +99,41 @@ void PublisherConnection::handle_message(PublishUnit&& message) {
   if (auto error = validator_.validate_fields(message.unit)) return reject_input(std::move(*error));
   if (validator_.is_duplicate(message.unit)) {
     ++context_.counters.duplicate_unit_count;
-    return stream_->forward_reference(message.unit);
+    return;
+  }
+  if (reveals_cut(message.unit)) {
+    stream_->settle_before(message.unit);
+    PerSource<uint64_t> next_sequence;
+    next_sequence[message.unit.source] = message.unit.sequence;
+    validator_.advance_to(next_sequence);
+    reopen_stream();
   }
   if (auto error = validator_.append(message.unit)) return reject_input(std::move(*error));
   rates_.add_unit(message.unit, context_.runtime.now());
   ++context_.counters.unit_count;
   context_.counters.payload_byte_count += message.unit.payload.size();
-  if (!stream_->is_awaiting_progress()) outage_monitor_.record_progress(last_frame_time_);
-  handover_.keep_reference(message.unit);
+  if (!stream_->is_awaiting_progress()) outage_monitor_->record_progress();
   if (pacer_->admit_unit(message.unit)) {
-    stream_->send_unit(std::move(message.unit),
-                       {context_.clocks.read_own_clock(), access_.is_delay_enforced()});
+    stream_->send_unit(std::move(message.unit), stamp_arrival());
   } else {
     stream_->discard_unit(message.unit);
   }
   update_reading();
+}
+
+bool PublisherConnection::reveals_cut(const Unit& unit) const {
+  if (request_.settled || !is_resuming() || !validator_.is_initial_skip(unit)) return false;
+  const auto& [video, audio] = request_.acknowledged_timestamps;
+  return video || audio || get_generation_number(stream_->get_min_term()) != 0;
+}
+
+void PublisherConnection::handle_message(PublishReplayUnit&& message) {
+  if (auto error = validator_.validate_fields(message.unit)) return reject_input(std::move(*error));
+  relay_.forward_unit({std::move(message.unit), stamp_arrival()}, stream_);
+}
+
+void PublisherConnection::handle_message(PublishReplayEnd&& message) {
+  relay_.forward_end(std::move(message), stream_);
 }
 
 void PublisherConnection::handle_message(PublishEnd&&) {
@@ -143,8 +153,6 @@ std::optional<Error> PublisherConnection::find_backup_refusal() const {
 }
 
 void PublisherConnection::handle_channel_removal(ChannelId channel) {
-  const ChannelEntry* latest = context_.directory.find_channel_by_name(request_.channel.name);
-  if (latest != nullptr && latest->is_continuation_of(channel)) return leave_incarnation(channel);
   handle_channel_end({.code = ErrorCode::channel_ended,
                       .message = fmt::format("incarnation={} has ended and expired", to_integer(channel))});
 }
@@ -161,12 +169,13 @@ void PublisherConnection::attach_channel(ChannelId channel) {
       return report_conflict();
   }
   set_state(State::awaiting_leader);
-  stream_.emplace(context_.runtime, channel, request_, is_backup(), handover_.is_continuation());
+  stream_.emplace(context_.runtime, channel, request_, is_backup(),
+                  context_.histories.get_history(channel, request_.session.id));
   pacer_.emplace(context_, *stream_, [this](const ChannelSuspension& suspension) { send(suspension); });
   if (conflict_) stream_->mark_as_probe();
-  outage_monitor_.record_progress(context_.runtime.get_observed_time());
   context_.connections_by_channel.emplace(channel, id_);
   context_.leaders.track_channel(channel);
+  outage_monitor_.emplace(context_, *stream_);
   if (Link* link = context_.leaders.find_leader_link(channel)) handle_leader(*link);
 }
 
@@ -176,16 +185,16 @@ void PublisherConnection::report_conflict() {
   close_with_error(*conflict_);
 }
 
-void PublisherConnection::detach_channel(bool has_quorum) {
+void PublisherConnection::detach_channel() {
   if (!stream_) return;
   const bool was_publishing =
       state_ == State::accepted && context_.directory.find_channel(stream_->get_key().channel) != nullptr;
   if (was_publishing) context_.rates_by_channel[stream_->get_key().channel] = rates_;
-  handover_.record_detachment(*stream_, was_publishing && has_quorum);
   stream_->close(true);
   const size_t erased_count = context_.connections_by_channel.erase({stream_->get_key().channel, id_});
   TRACKSPLIT_CHECK(erased_count == 1);
   context_.leaders.untrack_channel(stream_->get_key().channel);
+  outage_monitor_.reset();
   pacer_.reset();
   stream_.reset();
 }
@@ -195,6 +204,12 @@ void PublisherConnection::handle_leader(Link& link) {
   const uint64_t counter = ++stream_open_count_ % (uint64_t{1} << stream_counter_bit_count);
   pacer_->prepare_leader(link.get_peer());
   stream_->open(link, to_integer(id_) << stream_counter_bit_count | counter);
+}
+
+void PublisherConnection::reopen_stream() {
+  Link* link = stream_->get_link();
+  stream_->close(true);
+  if (link != nullptr) handle_leader(*link);
 }
 
 void PublisherConnection::handle_leader_loss(bool is_link_open) { stream_->close(is_link_open); }
@@ -208,8 +223,8 @@ void PublisherConnection::handle_message(const InputProgress& message) {
   const PublishProgress& progress = message.progress;
   if (!stream_->is_answered()) context_.leaders.confirm_leader(message.stream.channel);
   pacer_->record_progress();
-  outage_monitor_.record_progress(context_.runtime.get_observed_time());
-  update_interruption();
+  outage_monitor_->record_progress();
+  if (request_.settled && message.term != Term{}) send(PublishTerm{message.term});
   stream_->apply_progress(message);
   validator_.advance_to(progress.next_sequence);
 
@@ -245,10 +260,6 @@ void PublisherConnection::accept_publisher(const InputProgress& message) {
       earlier != context_.rates_by_channel.end())
     rates_.continue_from(earlier->second);
   rates_.set_session(request_.session.id);
-  const std::shared_ptr<UnitRing> ring = context_.rings.get_ring(channel, request_.session.id);
-  ring->apply_progress(message.progress);
-  stream_->set_ring(ring);
-  handover_.record_acceptance(channel);
   send(PublishAccepted{channel, message.progress});
   if (message.suspension) pacer_->inherit_suspension(*message.suspension);
   apply_overload_control();
@@ -258,15 +269,30 @@ void PublisherConnection::handle_message(const InputOccupied& message) {
   if (!is_current_stream(message.stream)) return;
   stream_->close(false);
   context_.leaders.confirm_leader(message.stream.channel);
-  outage_monitor_.record_progress(context_.runtime.get_observed_time());
+  outage_monitor_->record_progress();
   if (!message.may_have_stopped) backup_.record_running_source(context_.runtime.now());
   if (state_ == State::awaiting_takeover && !message.is_takeover_near) return;
   set_state(State::awaiting_takeover);
   backup_.send_waiting(*writer_, message.stream.channel);
 }
 
-void PublisherConnection::handle_message(const SessionChange& message) {
-  if (is_current_stream(message.stream)) stream_->apply_session_change(message);
+void PublisherConnection::handle_message(const ReplayRequest& message) {
+  if (!is_current_stream(message.stream)) return;
+  context_.leaders.confirm_leader(message.stream.channel);
+  outage_monitor_->record_progress();
+  if (!message.is_for_publisher) return;
+  relay_.record_request(message);
+  send(message.range);
+}
+
+void PublisherConnection::handle_message(const ReplayFinished& message) {
+  if (!is_current_stream(message.stream)) return;
+  outage_monitor_->record_progress();
+  reopen_stream();
+}
+
+void PublisherConnection::handle_message(const LogBehind& message) {
+  if (is_current_stream(message.stream)) outage_monitor_->record_log_behind();
 }
 
 void PublisherConnection::handle_message(const CloseStream& message) {
@@ -279,8 +305,17 @@ void PublisherConnection::handle_message(const CloseStream& message) {
     return context_.leaders.report_unavailable(message.stream.channel);
   }
   if (message.error.code == ErrorCode::channel_ended) return handle_channel_end(message.error);
-  if (message.error.code == ErrorCode::incarnation_lost) return leave_incarnation(message.stream.channel);
+  if (message.error.code == ErrorCode::incarnation_lost)
+    return handle_unused_incarnation(message.stream.channel, message.error);
   conflict_ ? report_conflict() : close_with_error(message.error);
+}
+
+void PublisherConnection::handle_unused_incarnation(ChannelId channel, const Error& error) {
+  const ChannelEntry* latest = context_.directory.find_channel_by_name(request_.channel.name);
+  if (latest == nullptr || latest->id <= channel) return close_with_error(error);
+  close_with_error(
+      {.code = ErrorCode::replaced,
+       .message = fmt::format("another publisher continued on incarnation={}", to_integer(latest->id))});
 }
 
 void PublisherConnection::handle_channel_end(const Error& error) {
@@ -301,12 +336,6 @@ void PublisherConnection::handle_channel_end(const Error& error) {
 }
 
 void PublisherConnection::handle_tick() {
-  if (state_ == State::leaving) {
-    // One round trip after the error, nothing more is in flight.
-    if (context_.runtime.get_observed_time() - state_start_time_ >= context_.options.links.silence_timeout)
-      close();
-    return;
-  }
   if (const auto error = access_.check_blocks(request_.channel.name); error && !is_closed())
     return close_with_error(*error);
   if (drain_deadline_ && context_.runtime.get_observed_time() >= *drain_deadline_)
@@ -320,7 +349,7 @@ void PublisherConnection::handle_tick() {
   if (stream_) check_leader();
   if (is_publishing() && !pending_error_) check_rates();
   if (!is_closed()) check_state_timeout();
-  if (is_closed() || state_ == State::leaving) return;
+  if (is_closed()) return;
   if (connection_->get_queued_size() > max_output_size) {
     close_with_error(
         {.code = ErrorCode::too_slow,
@@ -330,7 +359,7 @@ void PublisherConnection::handle_tick() {
 }
 
 void PublisherConnection::send_heartbeat() {
-  if (is_closed() || state_ == State::leaving) return;
+  if (is_closed()) return;
   // Reading the request takes another iteration, during which the publisher would time out.
   const bool is_new = state_ == State::awaiting_request;
   const bool is_busy = (can_switch_ || is_new) && context_.runtime.is_overrunning();
@@ -392,11 +421,8 @@ void PublisherConnection::end_stream(Error cause) {
 
 void PublisherConnection::check_leader() {
   const ChannelId channel = stream_->get_key().channel;
-  const ChannelEntry* entry = context_.directory.find_channel(channel);
   if (context_.directory.is_channel_removed(channel)) return handle_channel_removal(channel);
-  if (entry != nullptr && (entry->is_interrupted || entry->has_lost_majority))
-    return leave_incarnation(channel);
-  // A request that cannot take the channel over must not start its successor either.
+  // A request that cannot take the channel over must not cause a takeover of its log either.
   if (conflict_) {
     if (context_.runtime.get_observed_time() - state_start_time_ >=
         context_.options.links.get_stall_timeout())
@@ -404,9 +430,13 @@ void PublisherConnection::check_leader() {
     return;
   }
 
-  const OutageMonitor::Verdict verdict = outage_monitor_.check_progress(*stream_, pacer_->get_backlog());
-  update_interruption();
-  switch (verdict) {
+  if (relay_.is_awaited_by(*stream_)) {
+    // The answer waits behind units that cannot be read before the replay has ended.
+    if (is_reading_paused_)
+      return close_with_error({.code = ErrorCode::unavailable, .message = "the leader needs a replay first"});
+    outage_monitor_->record_progress();
+  }
+  switch (outage_monitor_->check_progress(pacer_->get_backlog())) {
     case OutageMonitor::Verdict::wait:
       return;
     case OutageMonitor::Verdict::advise_switch:
@@ -417,28 +447,6 @@ void PublisherConnection::check_leader() {
     case OutageMonitor::Verdict::end_channel:
       return handle_channel_end({.code = ErrorCode::channel_ended, .message = "the stream has ended"});
   }
-}
-
-void PublisherConnection::update_interruption() {
-  if (stream_) handover_.set_interrupted(*stream_, is_publishing() && outage_monitor_.has_failed_majority());
-}
-
-void PublisherConnection::leave_incarnation(ChannelId channel) {
-  ++context_.counters.lost_incarnation_count;
-  if (stream_) handover_.send_carried_units(*stream_);
-  detach_channel(false);
-  if (state_ != State::accepted && !is_resuming()) {
-    // The publisher has sent no unit, so it need not know.
-    set_state(State::resolving_channel);
-    return resolver_.resolve_successor(channel);
-  }
-  const Error error = handover_.make_leave_error(channel);
-  if (error.code != ErrorCode::incarnation_lost || state_ != State::accepted || pending_error_)
-    return close_with_error(error);
-  send_error(error);
-  set_state(State::leaving);
-  context_.references.mark_incarnation_lost(channel, request_.session.id);
-  connection_->set_reading_paused(false);
 }
 
 void PublisherConnection::redirect_publisher(std::string reason, const std::string& address) {
@@ -463,7 +471,7 @@ bool PublisherConnection::advise_switch() {
 }
 
 void PublisherConnection::set_state(State state) {
-  TRACKSPLIT_CHECK(state_ != State::leaving && state != State::awaiting_request);
+  TRACKSPLIT_CHECK(state != State::awaiting_request);
   state_ = state;
   state_start_time_ = context_.runtime.get_observed_time();
 }
@@ -489,25 +497,18 @@ void PublisherConnection::reject_input(Error error) {
 }
 
 void PublisherConnection::close_with_error(const Error& error) {
-  if (state_ != State::leaving) send_error(error);
-  close();
-}
-
-void PublisherConnection::send_error(const Error& error) {
   // The publisher's own mistake takes precedence: resending the same input elsewhere would not help.
   const Error& cause = pending_error_ ? *pending_error_ : error;
   ++context_.counters.error_count;
   spdlog::info("closed publisher connection: channel={:?} code={} cause={:?}", request_.channel.name,
                to_integer(cause.code), cause.message);
   writer_->flush_ack();
-  if (is_backup() && state_ == State::accepted)
-    send(PublishForwarded{stream_ ? stream_->get_forwarded_end() : handover_.get_forwarded_end()});
   send(cause);
+  close();
 }
 
 void PublisherConnection::close() {
-  detach_channel(true);
-  handover_.record_close();
+  detach_channel();
   writer_.reset();
   connection_.reset();
 }
@@ -522,7 +523,7 @@ std::optional<PublisherActivity> PublisherConnection::describe_activity() const 
                              .address = connection_->get_remote_address()};
   if (stream_->is_awaiting_progress()) {
     activity.backlog = std::max(
-        outage_monitor_.get_time_without_progress(),
+        outage_monitor_->get_time_without_progress(),
         std::chrono::duration_cast<Duration>(1s * waiting_count / std::max(stream_->get_unit_rate(), 1.0)));
   }
   // The gateway publishes every encoder as a backup.

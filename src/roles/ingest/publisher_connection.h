@@ -2,9 +2,9 @@
 
 #include "roles/ingest/backup_wait.h"
 #include "roles/ingest/channel_resolver.h"
-#include "roles/ingest/incarnation_handover.h"
 #include "roles/ingest/outage_monitor.h"
 #include "roles/ingest/rate_enforcer.h"
+#include "roles/ingest/replay_relay.h"
 #include "roles/ingest/reservation_raiser.h"
 #include "roles/ingest/stream_pacer.h"
 #include "roles/ingest/validation.h"
@@ -24,8 +24,11 @@ class PublisherConnection {
   void handle_leader_loss(bool is_link_open);
   void handle_message(const InputProgress& message);
   void handle_message(const InputOccupied& message);
-  void handle_message(const SessionChange& message);
+  void handle_message(const ReplayRequest& message);
+  void handle_message(const ReplayFinished& message);
+  void handle_message(const LogBehind& message);
   void handle_message(const CloseStream& message);
+  void handle_channel_change() { outage_monitor_->follow_entry(); }
   /// Sends heartbeats and applies the timeouts.
   void handle_tick();
   /// Closes the connection with `unavailable` and `address`, by default that of any other ingest.
@@ -59,22 +62,26 @@ class PublisherConnection {
     /// A backup, while another session is sending units.
     awaiting_takeover,
     accepted,
-    /// The publisher has been sent incarnation_lost. Its frames in flight still count as references.
-    leaving,
   };
 
   void handle_frame(const Frame& frame);
-  void handle_message(PublishAsContinuation&&) { handover_.mark_continuation(); }
+  void handle_message(PublishAsContinuation&&) {}
   void handle_message(PublishAsWaitingBackup&& message);
   void handle_message(PublishRequest&& request);
   void handle_message(PublishUnit&& message);
   void handle_message(PublishEnd&&);
+  void handle_message(PublishReplayUnit&& message);
+  void handle_message(PublishReplayEnd&& message);
   void handle_message(Heartbeat&&) { can_switch_ |= state_ == State::awaiting_request; }
 
   void handle_resolution(const std::variant<ChannelId, Error>& result);
   void attach_channel(ChannelId channel);
-  /// `has_quorum` is false if the incarnation cannot continue.
-  void detach_channel(bool has_quorum);
+  void detach_channel();
+  /// Opens the stream again at its current leader.
+  void reopen_stream();
+  /// True if `unit` shows that the log has lost units of a publisher which does not send SettledInput.
+  bool reveals_cut(const Unit& unit) const;
+  ArrivalStamp stamp_arrival() { return {context_.clocks.read_own_clock(), access_.is_delay_enforced()}; }
   void report_conflict();
   bool is_current_stream(const StreamKey& key) const;
   bool is_resuming() const { return request_.session.resumed_incarnation != ChannelId::none; }
@@ -84,6 +91,8 @@ class PublisherConnection {
   /// See check_awaited_broadcast.
   std::optional<Error> find_backup_refusal() const;
   void handle_channel_removal(ChannelId channel);
+  /// The incarnation has ended before its first unit, so the publisher may start another.
+  void handle_unused_incarnation(ChannelId channel, const Error& error);
   void handle_channel_end(const Error& error);
 
   void check_state_timeout();
@@ -91,9 +100,6 @@ class PublisherConnection {
   void check_rates();
   void end_stream(Error cause);
   void check_leader();
-  void update_interruption();
-  /// `channel` is interrupted, so the publisher continues on a later incarnation.
-  void leave_incarnation(ChannelId channel);
 
   void set_state(State state);
   void update_reading();
@@ -102,7 +108,6 @@ class PublisherConnection {
   void send(const Message& message);
   /// Stops reading, and sends `error` once the earlier units are acknowledged.
   void reject_input(Error error);
-  void send_error(const Error& error);
   void close_with_error(const Error& error);
   void close();
 
@@ -115,19 +120,19 @@ class PublisherConnection {
   PublishRequest request_;
   PublisherAccess access_{context_.directory, context_.options.publish_policy};
   BackupWait backup_;
-  IncarnationHandover handover_{context_, request_};
   /// Why the request cannot take the channel over. The directory lists a stream as live until its output is
   /// complete, so this is final only once the leader has confirmed that the stream has not ended.
   std::optional<Error> conflict_;
   UnitValidator validator_;
   RateEnforcer rates_;
-  /// Both are set while the connection is attached to an incarnation.
+  /// These three are set while the connection is attached to an incarnation.
   std::optional<LeaderStream> stream_;
   std::optional<StreamPacer> pacer_;
+  std::optional<OutageMonitor> outage_monitor_;
+  ReplayRelay relay_;
   uint32_t stream_open_count_ = 0;
   ChannelResolver resolver_;
   ReservationRaiser reservation_raiser_;
-  OutageMonitor outage_monitor_;
   std::optional<Error> pending_error_;
   /// Why the cluster ends the stream. No more input is read, and the publisher is told once the end is
   /// durable.

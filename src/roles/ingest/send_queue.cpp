@@ -40,7 +40,7 @@ bool is_queued_at_merger(const LeaderStream& stream, const MergerLag& lag) {
 }
 
 bool can_send(const LeaderStream& stream) {
-  return stream.has_deferred_units() && !stream.is_holding_units() &&
+  return stream.has_deferred_units() &&
          stream.count_units_in_flight() < stream.count_units_in(max_stream_in_flight_duration);
 }
 

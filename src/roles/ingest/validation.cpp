@@ -30,6 +30,28 @@ Error make_unit_error(const Unit& unit, ErrorCode code, fmt::format_string<Argum
                     fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
+std::optional<Error> validate_settled_input(const PublishRequest& request) {
+  constexpr ErrorCode code = ErrorCode::invalid_request;
+  const SettledInput& settled = *request.settled;
+  if (!is_within(settled.timestamp_offset.value_or(0us), 2 * max_timestamp_magnitude)) {
+    return make_error(code, "settled.timestamp_offset={} us exceeds the magnitude of {} us",
+                      settled.timestamp_offset->count(), 2 * max_timestamp_magnitude.count());
+  }
+  for (const Source source : all_sources) {
+    if (settled.end_sequence[source] > 2 * max_first_sequence) {
+      return make_error(code, "settled.end_sequence={} exceeds {}", settled.end_sequence[source],
+                        2 * max_first_sequence);
+    }
+    const Duration timestamp =
+        request.acknowledged_timestamps[source].value_or(SourceTime()).time_since_epoch();
+    if (!is_within(timestamp, max_timestamp_magnitude)) {
+      return make_error(code, "acknowledged_timestamps has {} us, which exceeds the magnitude of {} us",
+                        timestamp.count(), max_timestamp_magnitude.count());
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<Error> validate_request(const PublishRequest& request) {
@@ -38,10 +60,6 @@ std::optional<Error> validate_request(const PublishRequest& request) {
   if (request.channel.name.empty()) return make_error(code, "channel.name is empty");
   if (const auto cause = describe_invalid_rates(request.channel.rates)) return make_error(code, "{}", *cause);
   if (session.id == 0) return make_error(code, "session.id is 0: expected a random nonzero value");
-  if (session.resumed_incarnation != ChannelId::none && request.lost_incarnation != ChannelId::none) {
-    return make_error(code, "session.resumed_incarnation={} and lost_incarnation={} are both set",
-                      to_integer(session.resumed_incarnation), to_integer(request.lost_incarnation));
-  }
   if (!is_within(session.timestamp_offset, 2 * max_timestamp_magnitude)) {
     return make_error(code, "session.timestamp_offset={} us exceeds the magnitude of {} us",
                       session.timestamp_offset.count(), 2 * max_timestamp_magnitude.count());
@@ -50,13 +68,12 @@ std::optional<Error> validate_request(const PublishRequest& request) {
   if (first_sequence > max_first_sequence) {
     return make_error(code, "session.first_sequence={} exceeds {}", first_sequence, max_first_sequence);
   }
-  return std::nullopt;
+  return request.settled ? validate_settled_input(request) : std::nullopt;
 }
 
 std::optional<Error> validate_takeover(const PublishRequest& request, const ChannelRequest& live_request) {
   constexpr ErrorCode code = ErrorCode::invalid_request;
-  const bool is_new_session =
-      request.session.resumed_incarnation == ChannelId::none && request.lost_incarnation == ChannelId::none;
+  const bool is_new_session = request.session.resumed_incarnation == ChannelId::none;
   for (const Source source : all_sources) {
     if (is_new_session && request.channel.rates[source].is_present() &&
         !live_request.rates[source].is_present()) {
@@ -114,6 +131,11 @@ std::optional<Error> UnitValidator::validate_fields(const Unit& unit) const {
                            checksum);
   }
   return std::nullopt;
+}
+
+bool UnitValidator::is_initial_skip(const Unit& unit) const {
+  return !last_timestamp_[unit.source] && unit.sequence > next_sequence_[unit.source] &&
+         unit.sequence <= 2 * max_first_sequence;
 }
 
 std::optional<Error> UnitValidator::append(const Unit& unit) {

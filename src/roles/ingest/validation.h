@@ -23,6 +23,8 @@ class UnitValidator {
   std::optional<Error> validate_fields(const Unit& unit) const;
   /// Requires valid fields.
   bool is_duplicate(const Unit& unit) const { return unit.sequence < next_sequence_[unit.source]; }
+  /// True if `unit` is the first of its source, and after the expected one. Requires valid fields.
+  bool is_initial_skip(const Unit& unit) const;
   /// Checks that `unit` follows the previous one of its source, and records it if so.
   std::optional<Error> append(const Unit& unit);
 

@@ -25,11 +25,8 @@ class BackupTracker {
     return InputOccupied{request.stream, policy_.is_takeover_near(now),
                          has_backlog || policy_.is_session_silent(now)};
   }
-  /// A backup is about to ask, at an `ingest` that may be unknown.
-  void expect_request(std::optional<NodeId> ingest, Instant now) {
-    last_request_time_ = now;
-    if (ingest) request_times_[*ingest] = now;
-  }
+  /// A backup is about to ask through `ingest`.
+  void expect_request(NodeId ingest, Instant now) { last_request_time_ = request_times_[ingest] = now; }
 
   bool has_waiting_backup(Instant now) const {
     return last_request_time_ && now - *last_request_time_ < policy_.get_timeout();

@@ -34,7 +34,7 @@ ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, NodeC
       leases_(context, driver.get_work_budget(), driver.get_log().get_channel(), replica_.get_term(), state_,
               [this](Record record) { append(std::move(record)); }),
       input_(
-          runtime_, driver.get_log().get_channel(), state_,
+          runtime_, driver.get_log().get_channel(), replica_.get_term(), state_,
           [this](Record record) { append(std::move(record)); }, context.timing.links) {
   if (state_.get_outputs().is_finished) finish_index_ = inherited_index_;
   leases_.handle_tick(replica_.get_commit_index());
@@ -125,8 +125,7 @@ void ChannelLeader::publish_committed() {
   output_meter_.observe_commit(commit_index, runtime_.now());
   attribution_.observe_pauses(runtime_.get_paused_time(), runtime_.now());
   attribution_.observe_commit(commit_index, runtime_.now());
-  input_.acknowledge_units(commit_index,
-                           replica_.get_leadership().get_replicator().compute_replicated_index());
+  input_.acknowledge_units(commit_index);
   outputs_.publish(commit_index);
   outputs_.announce_suspension(state_.get_input().suspension_reason);
 }

@@ -14,7 +14,7 @@ constexpr Duration gap_margin = 200ms;
 
 }  // namespace
 
-GapLogger::GapLogger(const InputLog& log, InheritedTimeline& inherited) : log_(log), inherited_(inherited) {
+GapLogger::GapLogger(const InputLog& log, const DurableTimeline& timeline) : log_(log), timeline_(timeline) {
   for (const Source source : all_sources) {
     if (is_logged_as_silent(source)) activity_[source].silence = inherited_silence;
   }
@@ -47,19 +47,13 @@ Duration GapLogger::record_arrival(Source source) {
 }
 
 Duration GapLogger::get_silence_timeout(Source source) const {
-  using SourceHistory = InheritedTimeline::SourceHistory;
   const InputState& input = log_.input;
   if (input.sources[source].has_session_unit) return source_silence_timeout;
-  // A gap ends the wait for the reference frames.
-  if (inherited_.is_awaiting_handover()) return start_timeout;
-  const SourceHistory history = inherited_.get_source_history(source);
-  // The silence continues from the previous incarnation until a unit arrives, even a rejected one.
-  if (history == SourceHistory::silent && !activity_[source].last_arrival_time) return 0us;
   // The encoder of a backup is already running, and so are the viewers of the session that it replaces.
   const bool has_replaced_source =
       !input.replaced_session_ids.empty() && input.sources[source].get_end_time() != SourceTime::min();
-  const bool is_backup_takeover = is_backup_ && (inherited_.has_floor() || has_replaced_source);
-  return history != SourceHistory::unknown || is_backup_takeover ? source_silence_timeout : start_timeout;
+  const bool has_cut_source = input.cut_generation_number != 0 && timeline_.has_started();
+  return is_backup_ && (has_replaced_source || has_cut_source) ? source_silence_timeout : start_timeout;
 }
 
 void GapLogger::log_gap_of_other_source(Source source, SourceTime timestamp, Duration elapsed) {
@@ -81,6 +75,14 @@ void GapLogger::log_gap(Source source, SourceTime until) {
   if (until > state.gap_until && until > state.last_timestamp) append_gap(source, until);
 }
 
+void GapLogger::continue_silences(SourceTime released_time) {
+  for (const Source source : all_sources) {
+    if (log_.input.sources[source].last_timestamp > released_time - gap_margin) continue;
+    activity_[source].silence = inherited_silence;
+    log_gap(source, released_time - max_skew);
+  }
+}
+
 void GapLogger::log_gaps_after_last_units() {
   for (const Source source : all_sources) {
     const std::optional<SourceTime> last_timestamp = log_.input.sources[source].last_timestamp;
@@ -92,7 +94,6 @@ void GapLogger::log_gaps_after_last_units() {
 }
 
 void GapLogger::append_gap(Source source, SourceTime until) {
-  if (source == Source::video) inherited_.log_references_before_gap();
   log_.append(GapRecord{source, until, /*keeps_references=*/source == Source::video});
 }
 

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "roles/merger/inherited_timeline.h"
+#include "roles/merger/durable_timeline.h"
 
 namespace tracksplit {
 
 /// Logs gaps for a source that is silent or lags, so that the other one's units are output.
 class GapLogger {
  public:
-  GapLogger(const InputLog& log, InheritedTimeline& inherited);
+  GapLogger(const InputLog& log, const DurableTimeline& timeline);
 
   /// A new session has been logged.
   void start_session(bool is_backup);
@@ -20,6 +20,8 @@ class GapLogger {
   void log_gap_of_other_source(Source source, SourceTime timestamp, Duration elapsed);
   /// Does nothing if the log already rules out the units before `until`.
   void log_gap(Source source, SourceTime until);
+  /// After a replay: a source whose units end well before `released_time` was silent in the lost log.
+  void continue_silences(SourceTime released_time);
   /// Lets the last unit of each source form a bundle without a later unit of the other.
   void log_gaps_after_last_units();
 
@@ -36,7 +38,7 @@ class GapLogger {
   void append_gap(Source source, SourceTime until);
 
   const InputLog& log_;
-  InheritedTimeline& inherited_;
+  const DurableTimeline& timeline_;
   PerSource<SourceActivity> activity_;
   bool is_backup_ = false;
 };

@@ -11,12 +11,19 @@ namespace tracksplit {
 struct InputLog {
   Runtime& runtime;
   ChannelId channel;
+  Term term;
   const MergeState& state;
   /// Logs a record and applies it to `state` before it returns.
   std::function<void(Record)> append;
   const InputState& input = state.get_input();
 
   bool has_unit() const { return input.find_last_timestamp().has_value(); }
+  bool has_source(Source source) const { return state.get_config().request.rates[source].is_present(); }
+  /// The earliest timestamp of a unit that a cut has removed.
+  SourceTime get_loss_start(Source source) const {
+    const std::optional<SourceTime> last_timestamp = input.sources[source].last_timestamp;
+    return last_timestamp ? *last_timestamp + 1us : SourceTime(-max_timestamp_magnitude);
+  }
   Duration get_unit_interval(Source source) const {
     return state.get_config().request.rates[source].unit_interval;
   }

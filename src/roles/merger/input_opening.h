@@ -21,6 +21,10 @@ struct OpeningConditions {
   /// Of the log's session, at this leader.
   uint32_t highest_attempt = 0;
   bool is_ended_by_operator = false;
+  Term term{};
+  /// See DurableTimeline.
+  bool has_started = false;
+  bool is_replaced = false;
 };
 
 std::variant<InputOpening, Error> decide_opening(const OpenInput& request, const InputState& input,

@@ -21,9 +21,10 @@ Error make_replacement_error() { return {ErrorCode::replaced, "a newer connectio
 
 }  // namespace
 
-InputStream::InputStream(Runtime& runtime, ChannelId channel, const MergeState& state,
+InputStream::InputStream(Runtime& runtime, ChannelId channel, Term term, const MergeState& state,
                          std::function<void(Record)> append, const Timing& links)
-    : log_{runtime, channel, state, std::move(append)},
+    : log_{runtime, channel, term, state, std::move(append)},
+      replay_(log_, timeline_, gaps_, links),
       backups_(runtime.get_observed_time(), links),
       pause_timer_(input_.pause, runtime.get_observed_time()) {}
 
@@ -32,6 +33,7 @@ InputStream::~InputStream() {
   disconnect_ingest(error);
   for (const PendingTakeover& takeover : pending_takeovers_)
     takeover.link->send(CloseStream{takeover.request.stream, error});
+  for (const DeferredStream& deferred : deferred_streams_) deferred.route.close(error);
 }
 
 void InputStream::close_previous_stream() {
@@ -47,11 +49,11 @@ void InputStream::disconnect_ingest(Error error) {
 // A takeover is final, so its stream must first stay open for a moment. A link that was cut off can deliver
 // the request of an encoder that has exited since, directly followed by the close of its stream.
 void InputStream::handle_message(Link& link, const OpenInput& message) {
-  const bool replaces_sender = publisher_ && units_.has_logged_unit() &&
-                               message.session.id != input_.session_id &&
-                               message.session.resumed_incarnation == ChannelId::none && !message.is_backup &&
-                               !message.is_continuation && !message.has_timestamp_offset;
-  if (!replaces_sender && (pending_takeovers_.empty() || message.session.id == input_.session_id))
+  const bool is_new =
+      message.session.id != input_.session_id && message.session.resumed_incarnation == ChannelId::none;
+  const bool replaces_sender = is_new && publisher_ && units_.has_logged_unit() && !message.is_backup;
+  if (!replaces_sender && !(is_new && replay_.awaits_offers()) &&
+      (pending_takeovers_.empty() || message.session.id == input_.session_id))
     return open_input(link, message);
   pending_takeovers_.push_back(
       {&link, message, runtime_.now() + default_timing.heartbeat_interval + link.get_round_trip_time()});
@@ -59,42 +61,36 @@ void InputStream::handle_message(Link& link, const OpenInput& message) {
 
 void InputStream::open_input(Link& link, const OpenInput& request) {
   const Route route{&link, request.stream};
-  if (auto error = inherited_.find_refusal(request)) return route.close(std::move(*error));
-  const auto decision = decide_opening(
-      request, input_, {log_.channel, highest_attempt_, entry_ && entry_->is_ended_by_operator});
+  if (replay_.is_active()) return deferred_streams_.push_back({route, request.session.id});
+  const auto decision = decide_opening(request, input_,
+                                       {.channel = log_.channel,
+                                        .highest_attempt = highest_attempt_,
+                                        .is_ended_by_operator = entry_ && entry_->is_ended_by_operator,
+                                        .term = log_.term,
+                                        .has_started = timeline_.has_started(),
+                                        .is_replaced = timeline_.is_replaced(request.session.id)});
   if (const auto* error = std::get_if<Error>(&decision)) return route.close(*error);
   if (std::get<InputOpening>(decision) == InputOpening::start_session) return start_session(link, request);
   // The answer waits for the commit of this record, which proves that this merger still leads. A former
   // leader could otherwise report less progress than its successor has acknowledged.
   log_.append(BarrierRecord{});
+  if (input_.is_timeline_unconfirmed && input_.has_session_offset) log_.append(TimelineConfirmationRecord{});
   replace_publisher(link, request, /*is_resumed=*/true);
 }
 
 void InputStream::start_session(Link& link, const OpenInput& request) {
-  const Route route{&link, request.stream};
-  if (auto error = inherited_.find_continuation_refusal(request, has_publisher()))
-    return route.close(std::move(*error));
-  if (inherited_.needs_new_timeline(request)) {
-    disconnect_ingest(make_replacement_error());
-    end_stream();
-    return route.close(make_stream_end_error());
-  }
-  if (request.is_backup && !request.has_timestamp_offset &&
-      (input_.session_id != 0 || inherited_.has_floor())) {
+  if (request.is_backup && (input_.session_id != 0 || timeline_.has_started())) {
     const bool has_backlog = publisher_ && publisher_->queue.get_backlog() >= min_backlog;
     if (const auto answer =
             backups_.handle_request(link.get_peer(), request, has_backlog, runtime_.get_observed_time()))
       return link.send(*answer);
   }
-  CarriedProgress carried;
-  carried.record_session_change(request, input_);
-  log_.append(SessionRecord{request.session.id, request.session.first_sequence});
+  log_.append(SessionRecord{request.session.id, request.session.first_sequence, log_.term});
   gaps_.start_session(request.is_backup);
-  replace_publisher(link, request, /*is_resumed=*/false, std::move(carried));
+  replace_publisher(link, request, /*is_resumed=*/false);
 }
 
-void InputStream::replace_publisher(Link& link, const OpenInput& request, bool is_resumed,
-                                    CarriedProgress carried) {
+void InputStream::replace_publisher(Link& link, const OpenInput& request, bool is_resumed) {
   const uint32_t previous_attempt = std::exchange(highest_attempt_, request.session.attempt);
   std::optional<Publisher> previous;
   if (is_resumed && highest_attempt_ > previous_attempt) previous = std::exchange(publisher_, std::nullopt);
@@ -113,12 +109,33 @@ void InputStream::replace_publisher(Link& link, const OpenInput& request, bool i
       Publisher{.route = {&link, request.stream},
                 .is_backup = request.is_backup,
                 .queue = previous ? std::move(previous->queue) : InputQueue(input_.get_next_sequences()),
-                .progress = ProgressReporter(std::move(carried))});
+                .progress = ProgressReporter(log_.term, input_.replaced_session_ids)});
   backups_.restart_policy(runtime_.get_observed_time());
-  inherited_.start_stream(request);
   gaps_.start_stream(request.is_backup);
-  units_.start_stream();
+  units_.start_stream(request.session.timestamp_offset);
   publisher_->progress.queue_progress(log_.state);
+}
+
+void InputStream::handle_message(Link& link, const ReplayOffer& message) {
+  replay_.handle_message(link, message);
+  if (!replay_.is_active() || !publisher_) return;
+  close_previous_stream();
+  deferred_streams_.push_back({std::exchange(publisher_, std::nullopt)->route, input_.session_id});
+}
+
+void InputStream::continue_replay(bool is_ending) {
+  const uint64_t session_id = input_.session_id;
+  replay_.log_ready_sessions([&](uint64_t replayed_id) {
+    return is_ending || std::ranges::any_of(deferred_streams_, [&](const DeferredStream& deferred) {
+             return deferred.session_id != replayed_id;
+           });
+  });
+  if (input_.session_id != session_id) highest_attempt_ = 0;
+  if (replay_.is_active()) return;
+  // The session has not stopped, but waited for this leader.
+  backups_.restart_policy(runtime_.get_observed_time());
+  for (const DeferredStream& deferred : std::exchange(deferred_streams_, {}))
+    deferred.route.link->send(ReplayFinished{deferred.route.stream});
 }
 
 bool InputStream::accept_input(const Link& link, const StreamKey& stream) {
@@ -133,7 +150,7 @@ bool InputStream::accept_input(const Link& link, const StreamKey& stream) {
 void InputStream::handle_message(Link& link, InputUnit message) {
   if (!accept_input(link, message.stream)) return;
   const Source source = message.unit.source;
-  if (source > Source::audio || !log_.state.get_config().request.rates[source].is_present()) {
+  if (source > Source::audio || !log_.has_source(source)) {
     return disconnect_ingest(
         {ErrorCode::invalid_request, fmt::format("the channel has no source {}", to_integer(source))});
   }
@@ -159,19 +176,26 @@ void InputStream::handle_message(Link& link, const EndInput& message) {
 
 void InputStream::close(const Link& link, const StreamKey& stream) {
   if (is_current(link, stream)) publisher_.reset();
+  replay_.close(link, stream);
+  std::erase_if(deferred_streams_,
+                [&](const DeferredStream& deferred) { return deferred.route.matches(link, stream); });
   std::erase_if(pending_takeovers_, [&](const PendingTakeover& takeover) {
     return takeover.link == &link && takeover.request.stream == stream;
   });
 }
 
 void InputStream::close_all(const Link& link) {
+  replay_.close(link, std::nullopt);
+  std::erase_if(deferred_streams_,
+                [&](const DeferredStream& deferred) { return deferred.route.link == &link; });
   if (previous_ && previous_->route.link == &link) previous_.reset();
   if (publisher_ && publisher_->route.link == &link) publisher_.reset();
   std::erase_if(pending_takeovers_, [&](const PendingTakeover& takeover) { return takeover.link == &link; });
 }
 
 void InputStream::admit_units() {
-  if (!publisher_ || input_.is_ended || inherited_.awaits_session_confirmation()) return;
+  if (replay_.is_active() || !deferred_streams_.empty()) continue_replay(/*is_ending=*/false);
+  if (!publisher_ || input_.is_ended) return;
   const LogIndex next_index = log_.state.get_next_index();
   InputQueue& queue = publisher_->queue;
   const bool is_ending = publisher_->state == Publisher::State::ending;
@@ -198,19 +222,20 @@ bool InputStream::is_successor_waiting() const {
          backups_.has_waiting_backup(runtime_.get_observed_time());
 }
 
-void InputStream::acknowledge_units(LogIndex commit_index, LogIndex replicated_index) {
-  inherited_.record_commit(commit_index);
+void InputStream::acknowledge_units(LogIndex commit_index) {
+  timeline_.record_commit(commit_index);
   if (!publisher_ || !publisher_->progress.has_uncommitted()) return;
   InputProgress common{.stream = publisher_->route.stream,
                        .end_cause = end_cause_,
                        .replay_duration = compute_replay_duration(log_.state)};
   if (!input_.suspension_reason.empty())
     common.suspension = {input_.suspension_reason, units_.get_idle_time()};
-  publisher_->progress.send_committed(*publisher_->route.link, common, commit_index, replicated_index);
+  publisher_->progress.send_committed(*publisher_->route.link, common, commit_index);
 }
 
 void InputStream::handle_tick() {
-  for (; !pending_takeovers_.empty() && runtime_.now() >= pending_takeovers_.front().deadline;
+  for (; !pending_takeovers_.empty() && runtime_.now() >= pending_takeovers_.front().deadline &&
+         !replay_.awaits_offers();
        pending_takeovers_.pop_front())
     open_input(*pending_takeovers_.front().link, pending_takeovers_.front().request);
   if (previous_ && (!publisher_ || runtime_.now() >= previous_->deadline)) close_previous_stream();
@@ -231,7 +256,7 @@ void InputStream::check_pause() {
   if (is_input_waiting) backups_.get_policy().record_backpressure(now);
   pause_timer_.advance_time(now, has_publisher(), is_input_waiting);
   const PauseRecord pause = pause_timer_.get_pause();
-  const bool is_under_way = log_.has_unit() || (entry_ && entry_->expects_publisher);
+  const bool is_under_way = timeline_.has_started() || (entry_ && entry_->expects_publisher);
   if (pause.absence_time > (is_under_way ? publisher_timeout : first_publisher_timeout)) return end_stream();
   if (pause.idle_time > idle_publisher_timeout) {
     end_cause_ = {
@@ -239,7 +264,8 @@ void InputStream::check_pause() {
         .message = fmt::format("the channel has had no unit for {} s", idle_publisher_timeout / 1s)};
     return end_stream();
   }
-  if (pause.idle_time > publisher_timeout) gaps_.log_gaps_after_last_units();
+  if (pause.idle_time > publisher_timeout && !input_.is_timeline_unconfirmed)
+    gaps_.log_gaps_after_last_units();
   // Each record would cost the overloaded mergers of a suspended channel a commit.
   if (is_under_way && (!is_suspended || input_.pause.absence_time > 0us) &&
       pause_timer_.is_record_due(input_.pause))
@@ -247,31 +273,31 @@ void InputStream::check_pause() {
 }
 
 void InputStream::end_stream() {
-  if (input_.is_ended) return;
-  log_.append(EndRecord{.is_interrupted = inherited_.is_interrupted()});
+  if (replay_.is_active()) continue_replay(/*is_ending=*/true);
+  if (input_.is_ended || replay_.is_active() || replay_.awaits_offers()) return;
+  log_.append(EndRecord{});
   if (publisher_) publisher_->progress.queue_progress(log_.state);
 }
 
 void InputStream::follow_entry(const ChannelEntry& entry) {
   pause_timer_.follow_hold_version(entry.hold_version);
   if (!entry_) {
-    // The backups of the previous leader are about to ask this one. A successor's entry does not list them.
+    // The backups of the previous leader are about to ask this one.
     for (const NodeId ingest : entry.backup_ingests)
       backups_.expect_request(ingest, runtime_.get_observed_time());
-    if (entry.follows_interruption) backups_.expect_request(std::nullopt, runtime_.get_observed_time());
   }
   entry_ = {.is_ended_by_operator = entry.is_ended_by_operator,
-            .expects_publisher =
-                entry.follows_interruption || (entry.config && entry.config->is_created_by_operator)};
+            .expects_publisher = entry.config && entry.config->is_created_by_operator};
   if (!entry.shed_reason.empty())
     end_cause_ = {.code = ErrorCode::capacity_exhausted, .message = entry.shed_reason};
   units_.update_rates();
-  if (auto error = inherited_.follow_entry(entry)) disconnect_ingest(std::move(*error));
+  timeline_.follow_entry(entry);
+  if (timeline_.is_replaced(input_.session_id)) disconnect_ingest(make_takeover_error());
 }
 
 void InputStream::describe_timeline(ChannelReport& report) const {
   if (input_.is_ended) report.end_reason = get_end_reason();
-  if (inherited_.describe_timeline(report))
+  if (timeline_.describe_timeline(report))
     report.backup_ingests = backups_.list_ingests(runtime_.get_observed_time());
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "roles/merger/backup_tracker.h"
+#include "roles/merger/input_replay.h"
 #include "roles/merger/pause_timer.h"
 #include "roles/merger/progress_reporter.h"
 #include "roles/merger/unit_logger.h"
@@ -14,7 +15,7 @@ namespace tracksplit {
 class InputStream {
  public:
   /// `append` logs a record and applies it to `state` before it returns.
-  InputStream(Runtime& runtime, ChannelId channel, const MergeState& state,
+  InputStream(Runtime& runtime, ChannelId channel, Term term, const MergeState& state,
               std::function<void(Record)> append, const Timing& links = default_timing);
   /// Tells the ingest to find the next leader.
   ~InputStream();
@@ -23,10 +24,9 @@ class InputStream {
 
   void handle_message(Link& link, const OpenInput& message);
   void handle_message(Link& link, InputUnit message);
-  void handle_message(Link& /*link*/, const ReferenceFrame& message) { inherited_.handle_message(message); }
-  void handle_message(Link& /*link*/, const InterruptedSession& message) {
-    inherited_.handle_message(message);
-  }
+  void handle_message(Link& link, const ReplayOffer& message);
+  void handle_message(Link& link, ReplayUnit message) { replay_.handle_message(link, std::move(message)); }
+  void handle_message(Link& link, const ReplayEnd& message) { replay_.handle_message(link, message); }
   void handle_message(Link& link, const SuspendInput& message);
   void handle_message(Link& link, const InputDeferred& message);
   void handle_message(Link& link, const EndInput& message);
@@ -35,12 +35,11 @@ class InputStream {
 
   /// Logs the waiting units that the pacers allow.
   void admit_units();
-  /// Every replica has synced `replicated_index`.
-  void acknowledge_units(LogIndex commit_index, LogIndex replicated_index = {});
+  void acknowledge_units(LogIndex commit_index);
   /// Ends the stream if its publisher has been away or idle for too long, and outputs the last units of a
   /// silent one.
   void handle_tick();
-  /// Ends the stream now. Units that are still waiting are not acknowledged.
+  /// Ends the stream now, or after the replay. Units that are still waiting are not acknowledged.
   void end_stream();
   /// Call it before the first message, and at each change of the entry.
   void follow_entry(const ChannelEntry& entry);
@@ -85,10 +84,15 @@ class InputStream {
     OpenInput request;
     Instant deadline;
   };
+  /// A stream that is opened again after the replay.
+  struct DeferredStream {
+    Route route;
+    uint64_t session_id = 0;
+  };
   /// From the ChannelEntry.
   struct EntryState {
     bool is_ended_by_operator = false;
-    /// The broadcast is under way, or an operator has announced it.
+    /// An operator has announced the broadcast.
     bool expects_publisher = false;
   };
 
@@ -98,7 +102,9 @@ class InputStream {
   void open_input(Link& link, const OpenInput& request);
   void start_session(Link& link, const OpenInput& request);
   /// `is_resumed` means that the session is the one that has published so far.
-  void replace_publisher(Link& link, const OpenInput& request, bool is_resumed, CarriedProgress carried = {});
+  void replace_publisher(Link& link, const OpenInput& request, bool is_resumed);
+  /// `is_ending` means that the end of the stream waits for the replay.
+  void continue_replay(bool is_ending);
   void disconnect_ingest(Error error);
   void close_previous_stream();
   /// Returns true if `stream` may add input. Input on the current stream closes the previous one.
@@ -115,9 +121,11 @@ class InputStream {
   const InputLog log_;
   Runtime& runtime_ = log_.runtime;
   const InputState& input_ = log_.input;
-  InheritedTimeline inherited_{log_};
-  GapLogger gaps_{log_, inherited_};
-  UnitLogger units_{log_, inherited_, gaps_};
+  DurableTimeline timeline_{log_};
+  GapLogger gaps_{log_, timeline_};
+  UnitLogger units_{log_, timeline_, gaps_};
+  InputReplay replay_;
+  std::vector<DeferredStream> deferred_streams_;
   BackupTracker backups_;
   PauseTimer pause_timer_;
   std::optional<EntryState> entry_;

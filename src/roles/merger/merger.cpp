@@ -283,7 +283,7 @@ class Merger::Impl {
               frame, [&](auto message) { handle_lease(link.get_peer(), std::move(message)); }) ||
           dispatch_frame<ProcessorLoad>(frame, [&](auto load) { pool->handle_load(link.get_peer(), load); });
     } else {
-      is_known = dispatch_frame<OpenInput, ReferenceFrame, InterruptedSession, IngestSealed, SuspendInput,
+      is_known = dispatch_frame<OpenInput, ReplayOffer, ReplayUnit, ReplayEnd, IngestSealed, SuspendInput,
                                 InputDeferred, IngestClock, MergerCutoff, EndInput, Subscribe, ReportAudience,
                                 CloseStream, WatchLeader, UnwatchLeader>(
           frame, [&](auto message) { handle_stream(link, std::move(message)); });

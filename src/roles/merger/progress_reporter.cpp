@@ -26,24 +26,31 @@ void ProgressReporter::queue_progress(const MergeState& state) {
     if (range.end_sequence > reported_sequence_[range.source]) progress.rejected.push_back(range);
   }
   reported_sequence_ = progress.next_sequence;
-  uncommitted_.push_back({state.get_next_index() - 1, std::move(progress)});
+  const OutputProgress& outputs = state.get_outputs();
+  const bool has_released = outputs.slowest_positions != PerSource<Position>{};
+  uncommitted_.push_back({state.get_next_index() - 1, std::move(progress),
+                          has_released ? std::optional(outputs.slowest_time) : std::nullopt});
 }
 
-void ProgressReporter::send_committed(Link& link, const InputProgress& common, LogIndex commit_index,
-                                      LogIndex replicated_index) {
+void ProgressReporter::send_committed(Link& link, const InputProgress& common, LogIndex commit_index) {
+  // Most acknowledgements then need no extension.
+  constexpr Duration release_report_step = 100ms;
   const auto is_next_committed = [&] {
-    return has_uncommitted() && uncommitted_.front().first <= commit_index;
+    return has_uncommitted() && uncommitted_.front().index <= commit_index;
   };
   while (is_next_committed()) {
-    auto [index, progress] = std::move(uncommitted_.front());
+    QueuedProgress queued = std::move(uncommitted_.front());
     uncommitted_.pop_front();
-    carried_.record_commit(index, progress.next_sequence, replicated_index);
     // The next progress supersedes this one, apart from its rejections.
-    if (is_next_committed() && progress.rejected.empty()) continue;
-    if (const auto change = carried_.take_session_change()) link.send(*change);
-    std::optional<Error> cause = progress.is_ended ? common.end_cause : std::nullopt;
-    link.send(InputProgress{common.stream, std::move(progress), std::move(cause), common.suspension,
-                            carried_.take_replicated_end(), common.replay_duration});
+    if (is_next_committed() && queued.progress.rejected.empty()) continue;
+    InputProgress message = common;
+    message.progress = std::move(queued.progress);
+    if (!message.progress.is_ended) message.end_cause.reset();
+    message.term = std::exchange(term_, {});
+    message.replaced_session_ids = std::exchange(replaced_session_ids_, {});
+    if (queued.released_time >= reported_release_time_ + release_report_step)
+      message.released_time = reported_release_time_ = *queued.released_time;
+    link.send(message);
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include "adapters/links/link_pool.h"
 #include "channel/merge/merge_state.h"
-#include "roles/merger/carried_progress.h"
+#include "protocol/peer/stream_messages.h"
 
 namespace tracksplit {
 
@@ -12,21 +12,30 @@ Duration compute_replay_duration(const MergeState& state);
 /// Acknowledges the input of one stream once it is committed.
 class ProgressReporter {
  public:
-  explicit ProgressReporter(CarriedProgress carried) : carried_(std::move(carried)) {}
+  ProgressReporter(Term term, std::vector<uint64_t> replaced_session_ids)
+      : term_(term), replaced_session_ids_(std::move(replaced_session_ids)) {}
 
   /// The progress of `state` is reported when its last entry is committed.
   void queue_progress(const MergeState& state);
   /// `common` has the fields that do not depend on the progress. Its `end_cause` is sent only with the end.
-  void send_committed(Link& link, const InputProgress& common, LogIndex commit_index,
-                      LogIndex replicated_index);
+  void send_committed(Link& link, const InputProgress& common, LogIndex commit_index);
   bool has_uncommitted() const { return !uncommitted_.empty(); }
   void prefetch_back() const { uncommitted_.prefetch_back(); }
 
  private:
-  SlidingWindow<std::pair<LogIndex, PublishProgress>> uncommitted_;
+  struct QueuedProgress {
+    LogIndex index{};
+    PublishProgress progress;
+    std::optional<SourceTime> released_time;
+  };
+
+  SlidingWindow<QueuedProgress> uncommitted_;
   /// The end of the last queued progress.
   PerSource<uint64_t> reported_sequence_;
-  CarriedProgress carried_;
+  SourceTime reported_release_time_ = SourceTime::min();
+  /// Both are cleared when they have been sent.
+  Term term_;
+  std::vector<uint64_t> replaced_session_ids_;
 };
 
 }  // namespace tracksplit

@@ -16,12 +16,17 @@ bool continues_jump(SourceTime jump_timestamp, SourceTime timestamp) {
 
 }  // namespace
 
-UnitLogger::UnitLogger(const InputLog& log, InheritedTimeline& inherited, GapLogger& gaps)
+UnitLogger::UnitLogger(const InputLog& log, DurableTimeline& timeline, GapLogger& gaps)
     : log_(log),
-      inherited_(inherited),
+      timeline_(timeline),
       gaps_(gaps),
       last_unit_time_(log.runtime.now() - log.input.pause.idle_time) {
   update_rates();
+}
+
+void UnitLogger::start_stream(Duration requested_offset) {
+  requested_offset_ = std::clamp(requested_offset, -max_timestamp_magnitude, max_timestamp_magnitude);
+  second_source_deadline_.reset();
 }
 
 void UnitLogger::update_rates() {
@@ -30,10 +35,7 @@ void UnitLogger::update_rates() {
 
 bool UnitLogger::prepare_unit(const InputQueue& queue, bool is_complete) {
   const Unit& unit = queue.get_first_unit();
-  if (!log_takeover_offset(queue, is_complete) ||
-      !inherited_.log_references(unit, [&] { log_timestamp_offset(unit); }) ||
-      !check_inherited_jump(queue, is_complete))
-    return false;
+  if (!log_takeover_offset(queue, is_complete) || !check_inherited_jump(queue, is_complete)) return false;
   const TrackBuffers& buffers = log_.state.get_buffers();
   const uint64_t undecided_count =
       buffers.get_units()[unit.source].get_end() - buffers.get_min_watermark(unit.source);
@@ -59,8 +61,11 @@ bool UnitLogger::log_takeover_offset(const InputQueue& queue, bool is_complete) 
 
 void UnitLogger::log_timestamp_offset(const Unit& first_unit, const Unit* second_unit) {
   if (log_.input.has_session_offset) return;
-  log_.append(TimestampOffsetRecord{choose_timestamp_offset(
-      log_.input, first_unit, inherited_.choose_first_offset(first_unit), get_idle_time(), second_unit)});
+  const std::optional<SourceTime> floor = timeline_.skip_to_floor();
+  // The second source of an empty log may start earlier than the first.
+  const Duration first_offset = floor ? *floor + max_source_lag - first_unit.timestamp : requested_offset_;
+  log_.append(TimestampOffsetRecord{
+      choose_timestamp_offset(log_.input, first_unit, first_offset, get_idle_time(), second_unit)});
 }
 
 Duration UnitLogger::get_tolerated_step() const { return max_timestamp_step + get_idle_time(); }
@@ -81,11 +86,9 @@ bool UnitLogger::check_inherited_jump(const InputQueue& queue, bool is_complete)
 
 std::optional<Error> UnitLogger::check_timestamp_order(const Unit& unit) const {
   const SourceState& state = log_.input.sources[unit.source];
+  const std::optional<SourceTime> previous = state.last_timestamp;
   // An earlier session of this log only makes the unit late.
-  if (state.last_timestamp && !state.has_session_unit) return std::nullopt;
-  const std::optional<SourceTime> previous =
-      state.last_timestamp ? state.last_timestamp : inherited_.get_previous_timestamp(unit.source);
-  if (unit.timestamp > previous) return std::nullopt;
+  if (!state.has_session_unit || unit.timestamp > previous) return std::nullopt;
   const auto to_published = [&](SourceTime time) {
     return (time - log_.input.timestamp_offset).time_since_epoch().count();
   };
@@ -100,7 +103,7 @@ std::optional<RejectReason> UnitLogger::find_rejection(const Unit& unit) {
   const bool confirms_jump = jump && continues_jump(*jump, unit.timestamp);
   std::optional<RejectReason> reason =
       find_reject_reason(log_.input, unit, confirms_jump ? Duration::max() : get_tolerated_step());
-  if (!reason && !inherited_.reserve_timestamp(unit.timestamp)) reason = RejectReason::timestamp_jump;
+  if (!reason && !timeline_.reserve_timestamp(unit.timestamp)) reason = RejectReason::timestamp_jump;
   if (!reason && unit.source == Source::audio &&
       exceeds_bundle_audio(log_.state.get_buffers().get_units(), unit))
     reason = RejectReason::audio_too_large;

@@ -12,9 +12,10 @@ class UnitLogger {
  public:
   enum class Outcome : uint8_t { logged, rejected };
 
-  UnitLogger(const InputLog& log, InheritedTimeline& inherited, GapLogger& gaps);
+  UnitLogger(const InputLog& log, DurableTimeline& timeline, GapLogger& gaps);
 
-  void start_stream() { second_source_deadline_.reset(); }
+  /// See PublisherSession::timestamp_offset.
+  void start_stream(Duration requested_offset);
   /// The channel's reserved rates may have changed.
   void update_rates();
   /// Logs what precedes the first unit of `queue`, and returns false if that unit must wait. `is_complete`
@@ -39,13 +40,14 @@ class UnitLogger {
   std::optional<RejectReason> find_rejection(const Unit& unit);
 
   const InputLog& log_;
-  InheritedTimeline& inherited_;
+  DurableTimeline& timeline_;
   GapLogger& gaps_;
   PerSource<BacklogPacer> pacers_;
   /// The timestamp of the previous unit, if that was part of a jump that no logged unit has made yet.
   PerSource<std::optional<SourceTime>> jump_timestamps_;
   std::optional<Instant> jump_confirmation_deadline_;
   std::optional<Instant> second_source_deadline_;
+  Duration requested_offset_{};
   Instant last_unit_time_;
   bool has_logged_unit_ = false;
 };

@@ -1,5 +1,3 @@
-#include <set>
-
 #include "adapters/status/status_document.h"
 #include "client/publisher.h"
 #include "roles/ingest/fake_cluster.h"
@@ -8,6 +6,7 @@ namespace tracksplit {
 namespace {
 
 using testing::ElementsAre;
+using testing::IsEmpty;
 
 /// Publishes a unit of each source every 20 ms through the client library.
 class IngestFailoverTest : public FakeClusterTest {
@@ -59,26 +58,31 @@ class IngestFailoverTest : public FakeClusterTest {
   }
 
   void lose_quorum() {
-    state.last_lost_channel = ChannelId{1};
+    state.has_quorum = false;
     crash_merger(2);
     state.nodes[get_merger_id(2)].state = NodeState::down;
   }
 
-  /// The units are acknowledged by the first incarnation, then unknown, then in the second and only there.
-  void expect_new_incarnation() {
-    finish_stream();
-    const std::vector<Unit>& resumed_units = state.logs[ChannelId{2}].units;
-    ASSERT_FALSE(resumed_units.empty());
-    ASSERT_FALSE(outcomes[UnitOutcome::unknown].empty());
-    for (const Unit& unit : outcomes[UnitOutcome::unknown]) {
-      EXPECT_LT(unit.sequence, resumed_units.front().sequence);
-    }
-    EXPECT_EQ(outcomes[UnitOutcome::acknowledged].size(),
-              state.logs[ChannelId{1}].units.size() + resumed_units.size());
-    EXPECT_EQ(outcomes[UnitOutcome::acknowledged].size() + outcomes[UnitOutcome::unknown].size(),
-              published.size());
+  /// Shows `ingest_index` a generation whose recovery leader is the second merger.
+  void start_generation(size_t ingest_index) {
+    state.channels[channel].generations.push_back({.term = generation_term,
+                                                   .voters = {{get_merger_id(1)}},
+                                                   .ingest = directories[ingest_index].get_self_id()});
+    directories[ingest_index].announce_change(channel);
   }
 
+  /// The recovery leader leads, with a log that lacks the last `lost_count` units.
+  void finish_takeover(size_t lost_count) {
+    FakeLog& log = state.logs[channel];
+    for (; lost_count > 0; --lost_count, log.units.pop_back())
+      --log.progress.next_sequence[log.units.back().source];
+    state.has_quorum = true;
+    state.term = generation_term;
+    elect_merger(1);
+  }
+
+  static constexpr ChannelId channel{1};
+  static constexpr Term generation_term = make_first_term(1);
   std::optional<Publisher> publisher;
   std::optional<PeriodicTimer> source_timer;
   std::vector<Unit> published;
@@ -262,75 +266,87 @@ TEST_F(IngestFailoverTest, QuorumLossWithoutCoordinatorOnlyDelays) {
   state.is_coordinator_reachable = false;
   lose_quorum();
   simulation.run_for(8s);
-  state.last_lost_channel = ChannelId::none;
+  state.has_quorum = true;
   elect_merger(1);
   expect_complete_stream(8100ms);
 }
 
-TEST_F(IngestFailoverTest, QuorumLossMovesToNewIncarnation) {
+TEST_F(IngestFailoverTest, StalledStreamRepeatsItsRequestForATakeover) {
+  start_publisher(addresses);
+  EXPECT_THAT(state.takeover_requests, IsEmpty());
+  lose_quorum();
+  simulation.run_for(150ms);
+  ASSERT_EQ(state.takeover_requests.size(), 1);
+  simulation.run_for(2s);
+  const RequestTakeover& request = state.takeover_requests.back();
+  EXPECT_GE(request.stall_time, 1800ms);
+  EXPECT_THAT(request.unreachable_mergers, ElementsAre(get_merger_id(2)));
+  EXPECT_TRUE(request.is_publishing);
+  EXPECT_LE(state.takeover_requests.size(), 2s / default_timing.heartbeat_interval);
+}
+
+TEST_F(IngestFailoverTest, IngestReplaysTheUnitsThatATakeoverHasCut) {
   start_publisher(addresses);
   lose_quorum();
-  simulation.run_for(4900ms);
-  EXPECT_EQ(state.channels.size(), 1);
-  expect_new_incarnation();
-  EXPECT_LE(max_outcome_gap, 5200ms);
+  simulation.run_for(300ms);
+  start_generation(0);
+  finish_takeover(100);
+  expect_complete_stream(350ms);
+  EXPECT_THAT(accepted_addresses, ElementsAre(addresses[0]));
+  ASSERT_EQ(state.logs[channel].replayed_units.size(), 100);
+  // The units keep their stamps.
+  const auto& frames = state.logs[channel].replayed_units;
+  const Duration span = std::next(frames.begin(), 49)->second.arrival.time.unix_time -
+                        frames.begin()->second.arrival.time.unix_time;
+  EXPECT_NEAR(to_seconds(span), 0.98, 0.01);
 }
 
-TEST_F(IngestFailoverTest, EachLeaderOfASuccessorGetsTheReferenceFramesOnce) {
+TEST_F(IngestFailoverTest, SealedIngestAcknowledgesNothingOfTheOldGeneration) {
   start_publisher(addresses);
-  state.last_lost_channel = ChannelId{1};
-  state.channels[ChannelId{1}].is_interrupted = true;
-  source_timer.reset();
-  publisher.reset();
-  state.channels[ChannelId{2}] = state.channels[ChannelId{1}];
-  state.channels[ChannelId{2}].id = ChannelId{2};
-  state.channels[ChannelId{2}].timeline_start = ChannelId{1};
-  for (size_t index = 0; index < 2; ++index) {
-    elect_merger(index);
-    simulation.run_for(500ms);
-    EXPECT_EQ(mergers[index]->get_reference_frame_count(), published.size() / 2) << index;
-  }
+  start_generation(0);
+  simulation.run_for(10ms);
+  const size_t acknowledged_count = outcomes[UnitOutcome::acknowledged].size();
+  simulation.run_for(200ms);
+  EXPECT_EQ(outcomes[UnitOutcome::acknowledged].size(), acknowledged_count);
+  ASSERT_GT(state.seals.size(), 1);
+  EXPECT_EQ(state.seals.back().term, generation_term);
+  EXPECT_EQ(state.seals.back().released_bound, state.logs[channel].units.back().timestamp);
+  finish_takeover(0);
+  expect_complete_stream(250ms);
 }
 
-TEST_F(IngestFailoverTest, SuccessorGetsTheReferenceFramesBeforeTheOldConnectionCloses) {
+TEST_F(IngestFailoverTest, PublisherCarriesTheSealToAnIngestThatLacksTheGeneration) {
+  start_publisher(addresses);
+  start_generation(0);
+  finish_takeover(0);
   simulation.run_for(1s);
-  bool is_accepted = false;
-  bool is_closed = false;
-  std::optional<Error> error;
-  const auto connection = client_host.connect(addresses[0]);
-  connection->set_handlers({.on_frame =
-                                [&](const Frame& frame) {
-                                  is_accepted |= frame.type == PublishAccepted::type;
-                                  dispatch_frame<Error>(frame,
-                                                        [&](const Error& message) { error = message; });
-                                },
-                            .on_close = [&](const std::string&) { is_closed = true; }});
-  connection->send(PublishRequest{.channel = make_request(), .session = {.id = 1}});
-  ASSERT_TRUE(simulation.run_until([&] { return is_accepted; }, 3s));
-  connection->send(PublishUnit{make_unit(Source::video, 0)});
-  simulation.run_for(100ms);
-
-  state.last_lost_channel = ChannelId{1};
-  state.channels[ChannelId{1}].is_interrupted = true;
-  state.channels[ChannelId{2}] = state.channels[ChannelId{1}];
-  state.channels[ChannelId{2}].id = ChannelId{2};
-  state.channels[ChannelId{2}].timeline_start = ChannelId{1};
+  crash_ingest(0);
+  state.channels[channel].generations.clear();
+  state.term = Term{1};
   elect_merger(0);
-  ASSERT_TRUE(simulation.run_until([&] { return error.has_value(); }, 3s));
-  ASSERT_EQ(error->code, ErrorCode::incarnation_lost);
-  ASSERT_TRUE(simulation.run_until([&] { return mergers[0]->get_reference_frame_count() > 0; }, 3s));
-  EXPECT_FALSE(is_closed);
-
-  // This frame was in flight at the error.
-  Unit delta_frame = make_unit(Source::video, 1);
-  delta_frame.flags = 0;
-  connection->send(PublishUnit{delta_frame});
-  simulation.run_for(1s);
-  EXPECT_TRUE(is_closed);
-  EXPECT_EQ(mergers[0]->get_reference_frame_count(), 2);
+  const size_t acknowledged_count = outcomes[UnitOutcome::acknowledged].size();
+  simulation.run_for(500ms);
+  EXPECT_LE(outcomes[UnitOutcome::acknowledged].size(), acknowledged_count + 2);
+  EXPECT_EQ(get_generation_number(state.takeover_requests.back().highest_term), 1);
+  state.term = generation_term + 5;
+  elect_merger(1);
+  expect_complete_stream(600ms);
 }
 
-TEST_F(IngestFailoverTest, LaggingQuorumOnlyDelaysIfNoNewIncarnationCanBePlaced) {
+TEST_F(IngestFailoverTest, ClosedConnectionIsStillReplayed) {
+  start_publisher(addresses);
+  source_timer.reset();
+  simulation.run_for(100ms);
+  publisher.reset();
+  for (const size_t index : {0, 2}) crash_merger(index);
+  simulation.run_for(20s);
+  start_generation(0);
+  finish_takeover(100);
+  simulation.run_for(100ms);
+  EXPECT_TRUE(state.logs[channel].units == published);
+}
+
+TEST_F(IngestFailoverTest, LaggingQuorumOnlyDelaysWithoutATakeover) {
   start_publisher(addresses);
   state.can_place_channel = false;
   state.is_withholding_acks = state.is_leader_uncommitted = true;
@@ -343,8 +359,7 @@ TEST_F(IngestFailoverTest, LaggingQuorumOnlyDelaysIfNoNewIncarnationCanBePlaced)
   expect_complete_stream(9s);
 }
 
-// The session's offset 0 could precede the timeline of an earlier session.
-TEST_F(IngestFailoverTest, SessionWithoutAcknowledgementContinuesAsANewSession) {
+TEST_F(IngestFailoverTest, SessionWithoutAcknowledgementSurvivesATakeover) {
   state.is_withholding_acks = true;
   start_publisher(addresses);
   ASSERT_THAT(accepted_addresses, ElementsAre(addresses[0]));
@@ -352,37 +367,30 @@ TEST_F(IngestFailoverTest, SessionWithoutAcknowledgementContinuesAsANewSession) 
   lose_quorum();
   simulation.run_for(1s);
   state.is_withholding_acks = false;
-  simulation.run_for(5s);
-  finish_stream();
-
-  ASSERT_EQ(state.channels.size(), 2);
-  EXPECT_NE(state.logs[ChannelId{2}].session_id, state.logs[ChannelId{1}].session_id);
-  EXPECT_FALSE(outcomes[UnitOutcome::acknowledged].empty());
-  EXPECT_EQ(outcomes[UnitOutcome::acknowledged].size() + outcomes[UnitOutcome::unknown].size(),
-            published.size());
-  std::set<std::pair<Source, uint64_t>> logged_keys;
-  for (const auto& [channel, log] : state.logs) {
-    for (const Unit& unit : log.units)
-      EXPECT_TRUE(logged_keys.emplace(unit.source, unit.sequence).second) << "sequence=" << unit.sequence;
-  }
+  start_generation(0);
+  finish_takeover(100);
+  expect_complete_stream(4100ms);
 }
 
-TEST_F(IngestFailoverTest, IngestCrashDuringQuorumLossResendsNothingToNewIncarnation) {
+TEST_F(IngestFailoverTest, PublisherReplaysIfItsIngestHasFailedToo) {
   start_publisher(addresses);
   lose_quorum();
   simulation.run_for(4990ms);
   crash_ingest(0);
-  simulation.run_for(5s);
-  expect_new_incarnation();
+  simulation.run_for(300ms);
+  start_generation(1);
+  finish_takeover(100);
+  expect_complete_stream(5400ms);
+  EXPECT_EQ(state.logs[channel].replayed_units.size(), 100);
 }
 
-TEST_F(IngestFailoverTest, LiveChannelWaitsForCapacityOfNewIncarnation) {
+TEST_F(IngestFailoverTest, LiveChannelWaitsForALateTakeover) {
   start_publisher(addresses);
-  state.admission_refusal = Error{.code = ErrorCode::capacity_exhausted, .retry_after = 500ms};
   lose_quorum();
   simulation.run_for(7s);
-  state.admission_refusal.reset();
-  expect_new_incarnation();
+  start_generation(0);
+  finish_takeover(100);
+  expect_complete_stream(7100ms);
 }
 
 TEST_F(IngestFailoverTest, AdmissionRefusalIsFinalForNewChannel) {

@@ -12,18 +12,12 @@ const ChannelEntry* FakeDirectory::find_channel_by_name(const std::string& name)
   return latest;
 }
 
-void FakeDirectory::open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
+void FakeDirectory::open_channel(const ChannelRequest& request, const LostIncarnation& /*lost_incarnation*/,
                                  OpenHandler on_open) {
-  runtime_.post([this, request, lost_incarnation, on_open = std::move(on_open)] {
+  runtime_.post([this, request, on_open = std::move(on_open)] {
     if (!state_.is_coordinator_reachable) return on_open(Error{.code = ErrorCode::unavailable});
     if (state_.admission_refusal) return on_open(*state_.admission_refusal);
-    const auto is_up = [this](NodeId node) { return state_.nodes[node].state == NodeState::up; };
-    if (std::ranges::any_of(lost_incarnation.unreachable_mergers, is_up) ||
-        lost_incarnation.is_only_stalled || !state_.can_place_channel)
-      return on_open(Error{.code = ErrorCode::unavailable});
-    if (const ChannelEntry* latest = find_channel_by_name(request.name);
-        latest != nullptr && latest->id == lost_incarnation.id)
-      state_.channels[latest->id].is_interrupted = true;
+    if (!state_.can_place_channel) return on_open(Error{.code = ErrorCode::unavailable});
     const ChannelId id{state_.channels.size() + 1};
     state_.channels[id] = {.id = id,
                            .name = request.name,
@@ -40,7 +34,8 @@ FakeMerger::FakeMerger(SimulatedRuntime& host, FakeClusterState& state, NodeId i
       links_(host, {id, Role::merger},
              {.on_frame =
                   [this](Link& link, const Frame& frame) {
-                    dispatch_frame<WatchLeader, OpenInput, InputUnit, SuspendInput, ReferenceFrame, EndInput>(
+                    dispatch_frame<WatchLeader, OpenInput, InputUnit, SuspendInput, EndInput, IngestSealed,
+                                   ReplayOffer, ReplayUnit, ReplayEnd>(
                         frame, [&](const auto& message) { handle_message(link, message); });
                   },
               .on_up = [](Link&) {},
@@ -51,7 +46,7 @@ FakeMerger::FakeMerger(SimulatedRuntime& host, FakeClusterState& state, NodeId i
 void FakeMerger::announce_leadership() {
   for (const auto& [link_id, channel] : watches_) {
     Link* link = links_.find(link_id);
-    if (link != nullptr && is_leading(channel)) link->send(LeaderNotice{channel, state_.term, id_});
+    if (link != nullptr && is_leading()) link->send(LeaderNotice{channel, state_.term, id_});
   }
 }
 
@@ -71,7 +66,7 @@ void FakeMerger::process_units(size_t unit_count) {
 
 void FakeMerger::handle_message(Link& link, const WatchLeader& message) {
   watches_.emplace_back(link.get_id(), message.channel);
-  if (is_leading(message.channel)) link.send(LeaderNotice{message.channel, state_.term, id_});
+  if (is_leading()) link.send(LeaderNotice{message.channel, state_.term, id_});
 }
 
 void FakeMerger::handle_message(Link& link, const OpenInput& message) {
@@ -82,16 +77,57 @@ void FakeMerger::handle_message(Link& link, const OpenInput& message) {
     const ErrorCode code = log.progress.is_ended ? ErrorCode::channel_ended : ErrorCode::invalid_request;
     return link.send(CloseStream{message.stream, {.code = code}});
   }
-  if (is_leading(message.stream.channel) && log.session_id != session.id &&
-      session.resumed_incarnation == ChannelId::none) {
+  if (offer_ && offer_->stream == message.stream) return;
+  if (message.min_term > state_.term) {
+    refused_streams_.insert({link.get_id(), message.stream.serial});
+    return link.send(CloseStream{message.stream, {.code = ErrorCode::unavailable}});
+  }
+  if (is_leading() && log.session_id != session.id && session.resumed_incarnation == ChannelId::none) {
     log.session_id = session.id;
     log.progress = {.next_sequence = session.first_sequence};
     log.attempt = 0;
   }
   if (log.session_id == session.id) log.attempt = std::max(log.attempt, session.attempt);
   if (find_log(link, message.stream) != nullptr && !state_.is_leader_uncommitted) {
-    link.send(InputProgress{message.stream, log.progress});
+    link.send(InputProgress{.stream = message.stream, .progress = log.progress, .term = state_.term});
   }
+}
+
+void FakeMerger::handle_message(Link& link, const ReplayOffer& message) {
+  const PerSource<uint64_t>& next = state_.logs[message.stream.channel].progress.next_sequence;
+  const PerSource<uint64_t>& end = message.settled.end_sequence;
+  if (!is_leading() || get_generation_number(state_.term) <= get_generation_number(message.settled.term) ||
+      (end.video <= next.video && end.audio <= next.audio)) {
+    return;
+  }
+  offer_ = message;
+  link.send(ReplayRequest{message.stream, message.session_id, {next, end}});
+}
+
+void FakeMerger::handle_message(Link& /*link*/, const ReplayUnit& message) {
+  const Unit& unit = message.stamped.unit;
+  state_.logs[message.stream.channel].replayed_units.try_emplace({unit.source, unit.sequence},
+                                                                 message.stamped);
+}
+
+void FakeMerger::handle_message(Link& link, const ReplayEnd& message) {
+  if (!offer_ || offer_->stream != message.stream) return;
+  FakeLog& log = state_.logs[message.stream.channel];
+  PerSource<uint64_t>& next = log.progress.next_sequence;
+  for (;;) {
+    const Source source = next.video <= next.audio ? Source::video : Source::audio;
+    const auto found = log.replayed_units.find({source, next[source]});
+    if (found == log.replayed_units.end()) break;
+    log.units.push_back(found->second.unit);
+    ++next[source];
+  }
+  const PerSource<uint64_t> end = offer_->settled.end_sequence;
+  if (next != end && std::exchange(offer_->has_publisher_ring, false))
+    return link.send(ReplayRequest{message.stream, message.session_id, {next, end}, true});
+  // The rest is lost.
+  next = {std::max(next.video, end.video), std::max(next.audio, end.audio)};
+  offer_.reset();
+  link.send(ReplayFinished{message.stream});
 }
 
 void FakeMerger::handle_message(Link& link, const InputUnit& message) {
@@ -138,7 +174,9 @@ void FakeMerger::handle_message(Link& link, const EndInput& message) {
 
 FakeLog* FakeMerger::find_log(Link& link, const StreamKey& stream) {
   FakeLog& log = state_.logs[stream.channel];
-  const bool is_leader = is_leading(stream.channel);
+  const bool is_leader = is_leading();
+  if ((offer_ && offer_->stream == stream) || refused_streams_.contains({link.get_id(), stream.serial}))
+    return nullptr;
   const PublisherSession& session = sessions_.at({link.get_id(), stream.serial});
   if (is_leader && session.id == log.session_id && session.attempt == log.attempt) return &log;
   link.send(CloseStream{stream, {.code = is_leader ? ErrorCode::replaced : ErrorCode::unavailable}});

@@ -5,8 +5,10 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <set>
 
-#include "protocol/peer/stream_messages.h"
+#include "protocol/peer/replay_messages.h"
+#include "protocol/peer/takeover_messages.h"
 #include "roles/ingest/ingest.h"
 #include "simulation/simulation.h"
 
@@ -18,6 +20,8 @@ struct FakeLog {
   uint32_t attempt = 0;
   PublishProgress progress;
   std::vector<Unit> units;
+  /// What a replay has returned, by source and sequence.
+  std::map<std::pair<Source, uint64_t>, StampedUnit> replayed_units;
 };
 
 struct FakeClusterState {
@@ -31,8 +35,9 @@ struct FakeClusterState {
   std::vector<NodeId> placement;
   Term term{1};
   NodeId leader = NodeId::none;
-  /// Incarnations up to this one have no quorum.
-  ChannelId last_lost_channel = ChannelId::none;
+  bool has_quorum = true;
+  std::vector<RequestTakeover> takeover_requests;
+  std::vector<IngestSealed> seals;
   /// The leader logs units without acknowledging them.
   bool is_withholding_acks = false;
   /// The leader has committed nothing in its term, so it does not answer OpenInput either.
@@ -44,7 +49,14 @@ class FakeDirectory final : public Directory {
   FakeDirectory(Runtime& runtime, FakeClusterState& state, NodeId self)
       : runtime_(runtime), state_(state), self_(self) {}
 
-  void start(const NodeEntry& self, Handlers) override { state_.nodes[self.id] = self; }
+  void start(const NodeEntry& self, Handlers handlers) override {
+    state_.nodes[self.id] = self;
+    handlers_ = std::move(handlers);
+  }
+  void announce_change(ChannelId channel) const { handlers_.on_channel_change(channel); }
+  void request_takeover(const RequestTakeover& request) override {
+    if (state_.is_coordinator_reachable) state_.takeover_requests.push_back(request);
+  }
   NodeId get_self_id() const override { return self_; }
   const std::map<NodeId, NodeEntry>& get_nodes() const override { return state_.nodes; }
   const std::map<ChannelId, ChannelEntry>& get_channels() const override { return state_.channels; }
@@ -62,6 +74,7 @@ class FakeDirectory final : public Directory {
   Runtime& runtime_;
   FakeClusterState& state_;
   NodeId self_;
+  Handlers handlers_;
 };
 
 class FakeMerger {
@@ -73,19 +86,19 @@ class FakeMerger {
   /// The same for a leader that waits for its followers.
   void queue_acknowledgements() { is_lagging_ = true; }
   size_t count_queued_units() const { return queue_.size(); }
-  size_t get_reference_frame_count() const { return reference_frame_count_; }
   /// Acknowledges the next `unit_count` units in the queue of a lagging merger.
   void process_units(size_t unit_count);
 
  private:
-  bool is_leading(ChannelId channel) const {
-    return state_.leader == id_ && channel > state_.last_lost_channel;
-  }
+  bool is_leading() const { return state_.leader == id_ && state_.has_quorum; }
   void handle_message(Link& link, const WatchLeader& message);
   void handle_message(Link& link, const OpenInput& message);
   void handle_message(Link& link, const InputUnit& message);
   void handle_message(Link& link, const SuspendInput& message);
-  void handle_message(Link& /*link*/, const ReferenceFrame& /*message*/) { ++reference_frame_count_; }
+  void handle_message(Link& /*link*/, const IngestSealed& message) { state_.seals.push_back(message); }
+  void handle_message(Link& link, const ReplayOffer& message);
+  void handle_message(Link& link, const ReplayUnit& message);
+  void handle_message(Link& link, const ReplayEnd& message);
   void handle_message(Link& link, const EndInput& message);
   void acknowledge_input(Link& link, const InputProgress& progress);
   FakeLog* find_log(Link& link, const StreamKey& stream);
@@ -94,11 +107,13 @@ class FakeMerger {
   NodeId id_;
   LinkPool links_;
   bool is_lagging_ = false;
-  size_t reference_frame_count_ = 0;
+  /// The latest offer that the log lacks units of.
+  std::optional<ReplayOffer> offer_;
   /// While lagging: the acknowledgement of each unit.
   std::deque<std::pair<LinkId, InputProgress>> queue_;
   std::vector<std::pair<LinkId, ChannelId>> watches_;
   std::map<std::pair<LinkId, uint64_t>, PublisherSession> sessions_;
+  std::set<std::pair<LinkId, uint64_t>> refused_streams_;
 };
 
 class FakeClusterTest : public testing::Test {

@@ -19,7 +19,8 @@ class InputStreamTest : public testing::Test {
   SimulatedRuntime& host = simulation.add_host("merger");
   Link link;
   ChannelLogBuilder log;
-  InputStream input{host, ChannelId{2}, log.state, [this](Record record) { log.append(std::move(record)); }};
+  InputStream input{host, ChannelId{2}, Term{1}, log.state,
+                    [this](Record record) { log.append(std::move(record)); }};
 };
 
 TEST_F(InputStreamTest, IncarnationWithoutAUnitEndsSoonAfterItsPublisherLeaves) {
@@ -85,17 +86,6 @@ TEST_F(InputStreamTest, LastUnitsOfASilentPublisherAreOutput) {
   EXPECT_EQ(log.records.size(), record_count);
 }
 
-TEST_F(InputStreamTest, DelayedContinuationDoesNotDisplaceARestartedEncoder) {
-  input.handle_message(link, OpenInput{.stream = {.serial = 1}, .session = {.id = 2}});
-  input.handle_message(link,
-                       OpenInput{.stream = {.serial = 2}, .session = {.id = 1}, .is_continuation = true});
-  EXPECT_EQ(log.state.get_input().session_id, 2);
-  input.close(link, {.serial = 1});
-  input.handle_message(link,
-                       OpenInput{.stream = {.serial = 3}, .session = {.id = 1}, .is_continuation = true});
-  EXPECT_EQ(log.state.get_input().session_id, 1);
-}
-
 TEST_F(InputStreamTest, NoTimestampPassesTheLimitInTheDirectory) {
   ChannelEntry entry{.id = ChannelId{2}, .timeline_limit = SourceTime(2 * timeline_reservation)};
   input.follow_entry(entry);
@@ -126,7 +116,8 @@ class PausedInputTest : public testing::Test {
   PausedInputTest() { change_leader(); }
 
   void change_leader(bool has_publisher = true) {
-    input.emplace(host, ChannelId{2}, log.state, [this](Record record) { log.append(std::move(record)); });
+    input.emplace(host, ChannelId{2}, Term{1}, log.state,
+                  [this](Record record) { log.append(std::move(record)); });
     if (has_publisher) input->handle_message(link, OpenInput{.session = {.id = 1}});
   }
   void queue_unit(Source source, Duration timestamp, uint8_t flags = 0, size_t size = 0) {
@@ -391,7 +382,7 @@ TEST(InputStreamRateTest, SourceWithALowRateIsNotSilentBetweenItsUnits) {
   ChannelConfig config = ChannelLogBuilder::make_config();
   config.request.rates.video.unit_interval = 2s;
   ChannelLogBuilder log(config);
-  InputStream input(simulation.add_host("merger"), ChannelId{2}, log.state,
+  InputStream input(simulation.add_host("merger"), ChannelId{2}, Term{1}, log.state,
                     [&log](Record record) { log.append(std::move(record)); });
   input.handle_message(link, OpenInput{.session = {.id = 1}});
   const auto send_unit = [&](Source source, uint64_t sequence, Duration timestamp) {
@@ -411,8 +402,8 @@ TEST(InputStreamRateTest, SourceWithALowRateIsNotSilentBetweenItsUnits) {
   EXPECT_TRUE(log.state.get_input().rejected.empty());
 }
 
-TEST_F(InputStreamTest, EndJustAfterALostQuorumWaitsForABackupsFirstRequest) {
-  input.follow_entry({.id = ChannelId{2}, .follows_interruption = true});
+TEST_F(InputStreamTest, EndJustAfterALeaderChangeWaitsForABackupsFirstRequest) {
+  input.follow_entry({.id = ChannelId{2}, .backup_ingests = {NodeId{7}}});
   input.handle_message(link, OpenInput{.session = {.id = 1}, .is_backup = true});
   input.handle_message(link, EndInput{});
   input.admit_units();
@@ -463,157 +454,6 @@ TEST_F(EndedInputTest, ReportsTheLoggedSuspensionWithoutAnEndReason) {
 }
 
 TEST_F(EndedInputTest, ReportsNoCauseAfterANormalEnd) { EXPECT_FALSE(reopen_after_end("").end_cause); }
-
-/// An incarnation that continues a lost one, opened by the publisher of that one.
-class ContinuationTest : public InputStreamTest {
- protected:
-  ContinuationTest() {
-    input.follow_entry({.id = ChannelId{2}, .timeline_start = ChannelId{1}});
-    input.handle_message(
-        link, OpenInput{.session = {.id = 1, .first_sequence = {90, 150}}, .has_timestamp_offset = true});
-  }
-};
-
-TEST_F(ContinuationTest, RestartedEncoderEndsItWhileItHasNoUnit) {
-  ASSERT_EQ(log.state.get_input().session_id, 1);
-  input.handle_message(link, OpenInput{.session = {.id = 2}});
-  EXPECT_EQ(log.state.get_input().session_id, 1);
-  EXPECT_TRUE(log.state.get_input().is_ended);
-}
-
-TEST_F(ContinuationTest, RestartedEncoderTakesItOverOnceItHasAUnit) {
-  log.add_unit(Source::video, 3s, 40ms, true);
-  input.handle_message(link, OpenInput{.session = {.id = 2}});
-  EXPECT_EQ(log.state.get_input().session_id, 2);
-  EXPECT_FALSE(log.state.get_input().is_ended);
-}
-
-/// Session 1 has published to the lost incarnation, up to the delta frame with sequence 89.
-class SuccessorTest : public InputStreamTest {
- protected:
-  SuccessorTest() { input.follow_entry(entry); }
-
-  static Unit make_frame(uint64_t sequence, uint8_t flags = 0) {
-    return {.flags = flags,
-            .sequence = sequence,
-            .timestamp = SourceTime(40ms * sequence),
-            .duration_us = 40'000};
-  }
-  void send_first_frame(uint64_t session_id, uint8_t flags) {
-    input.handle_message(link, OpenInput{.session = {.id = session_id, .first_sequence = {90, 0}},
-                                         .has_timestamp_offset = true});
-    input.handle_message(link, InputUnit{.unit = make_frame(90, flags)});
-    input.admit_units();
-  }
-  std::optional<SourceTime> get_last_timestamp() const {
-    return log.state.get_input().sources.video.last_timestamp;
-  }
-
-  ChannelEntry entry{.id = ChannelId{2},
-                     .timeline_start = ChannelId{1},
-                     .timeline_floor = SourceTime(1h),
-                     .session_id = 1,
-                     .timestamp_offset = 5s};
-};
-
-TEST_F(SuccessorTest, DeltaFrameWaitsForItsReferencesWhichAreNeverDecided) {
-  send_first_frame(1, 0);
-  EXPECT_FALSE(get_last_timestamp());
-  input.handle_message(link, ReferenceFrame{.session_id = 1, .unit = make_frame(88, unit_flags::keyframe)});
-  input.handle_message(link, ReferenceFrame{.session_id = 1, .unit = make_frame(89)});
-  input.admit_units();
-  EXPECT_EQ(get_last_timestamp(), SourceTime(8600ms));
-  EXPECT_EQ(log.state.get_buffers().get_watermark(video_track), Position{2});
-  EXPECT_EQ(log.state.get_outputs().slowest_positions.video, Position{2});
-}
-
-TEST_F(SuccessorTest, DeltaFrameIsRejectedIfAReferenceNeverArrives) {
-  input.handle_message(link, ReferenceFrame{.session_id = 1, .unit = make_frame(88, unit_flags::keyframe)});
-  send_first_frame(1, 0);
-  tick_for(400ms);
-  input.admit_units();
-  EXPECT_EQ(log.state.get_input().rejected,
-            (std::vector<RejectedRange>{{Source::video, RejectReason::missing_keyframe, 90, 91}}));
-}
-
-TEST_F(SuccessorTest, ReferencesOfAnotherSessionAreNotUsed) {
-  input.handle_message(link, ReferenceFrame{.session_id = 1, .unit = make_frame(89, unit_flags::keyframe)});
-  input.follow_entry({.id = ChannelId{2}, .timeline_start = ChannelId{1}, .session_id = 7});
-  send_first_frame(7, 0);
-  EXPECT_FALSE(get_last_timestamp());
-}
-
-TEST_F(SuccessorTest, ReferencesMayHaveTheSizeOfAGroupOfPictures) {
-  const Bytes payload = Bytes::allocate(max_payload_size);
-  for (uint64_t sequence = 79; sequence < 90; ++sequence) {
-    Unit frame = make_frame(sequence, sequence == 79 ? unit_flags::keyframe : 0);
-    frame.payload = payload;
-    input.handle_message(link, ReferenceFrame{.session_id = 1, .unit = frame});
-  }
-  send_first_frame(1, 0);
-  EXPECT_EQ(get_last_timestamp(), SourceTime(8600ms));
-}
-
-/// The parameter is the sequence of the keyframe after that at 60.
-class VideoHistoryTest : public SuccessorTest, public testing::WithParamInterface<uint64_t> {
- protected:
-  VideoHistoryTest() { log.config.request.format = MediaFormat::h264_aac; }
-
-  void send_references(uint64_t first, uint64_t end) {
-    for (uint64_t sequence = first; sequence < end; ++sequence) {
-      input.handle_message(
-          link, ReferenceFrame{.session_id = 1, .unit = make_frame(sequence, get_flags(sequence))});
-    }
-    input.admit_units();
-  }
-  static uint8_t get_flags(uint64_t sequence) {
-    return sequence == 30 || sequence == 60 || sequence == GetParam() ? unit_flags::keyframe : 0;
-  }
-};
-
-TEST_P(VideoHistoryTest, FirstLeaseReplaysTheHoldTimeOfALostFace) {
-  send_first_frame(1, get_flags(90));
-  send_references(GetParam(), 90);
-  send_references(30, GetParam());
-  const TrackBuffers& buffers = log.state.get_buffers();
-  ASSERT_EQ(get_last_timestamp(), SourceTime(8600ms));
-  const Position start = buffers.find_replay_start(video_track, buffers.get_watermark(video_track));
-  EXPECT_EQ(buffers.get_units().video[start].unit.sequence, 60);
-  EXPECT_EQ(log.state.get_input().gop_frame_count, 91 - GetParam());
-}
-
-TEST_P(VideoHistoryTest, VideoContinuesIfTheHistoryNeverArrives) {
-  send_first_frame(1, get_flags(90));
-  send_references(GetParam(), 90);
-  tick_for(400ms);
-  input.admit_units();
-  EXPECT_EQ(get_last_timestamp(), SourceTime(8600ms));
-}
-
-INSTANTIATE_TEST_SUITE_P(Keyframes, VideoHistoryTest, testing::Values(80, 90));
-
-TEST_F(SuccessorTest, TimestampBeforeTheEndOfThePredecessorIsRefused) {
-  entry.previous_end.last_timestamps.video = SourceTime(8600ms);
-  input.follow_entry(entry);
-  send_first_frame(1, unit_flags::keyframe);
-  EXPECT_FALSE(get_last_timestamp());
-  EXPECT_FALSE(input.has_publisher());
-}
-
-TEST_F(SuccessorTest, UnconfirmedSessionStartsAtTheFloor) {
-  entry.unconfirmed_predecessor = ChannelId{1};
-  input.follow_entry(entry);
-  send_first_frame(1, unit_flags::keyframe);
-  EXPECT_FALSE(get_last_timestamp());
-  tick_for(400ms);
-  input.admit_units();
-  EXPECT_EQ(get_last_timestamp(), SourceTime(1h));
-}
-
-TEST_F(SuccessorTest, SessionThatWasTakenOverStartsAtTheFloor) {
-  send_first_frame(7, unit_flags::keyframe);
-  EXPECT_EQ(get_last_timestamp(), SourceTime(1h));
-}
 
 }  // namespace
 }  // namespace tracksplit

@@ -8,6 +8,7 @@
 #include "adapters/links/status_query.h"
 #include "protocol/peer/control_messages.h"
 #include "protocol/peer/lease_messages.h"
+#include "protocol/peer/replay_messages.h"
 #include "protocol/peer/replication_messages.h"
 #include "protocol/peer/stream_messages.h"
 
@@ -79,14 +80,15 @@ std::string describe_value(const Value& value) {
 
 void log_frame(const SimulatedRuntime& sender, const SimulatedRuntime&, const Frame& frame) {
   if (frame.type == Heartbeat::type) return;
-  const bool is_known = dispatch_frame<
-      Error, PublishRequest, PublishAccepted, PublishAck, WatchRequest, WatchAccepted, Hello, RegisterNode,
-      RedirectNode, DirectoryUpdate, OpenChannel, OpenChannelReply, ReportChannel, WatchLeader, LeaderNotice,
-      CloseStream, OpenInput, InputUnit, InputProgress, SwitchServer, ReferenceFrame, Subscribe,
-      SubscribeAccepted, VideoPart, AudioPart, OutputEnded, OfferLease, ResumeLease, DetachLease,
-      ReserveLease, LeaseAccepted, LeaseRefused, ReleaseLease, Work, WorkResult, Append, AppendReply,
-      VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer, RecoveryFetch, RecoveryEntries>(
-      frame, [&](const auto& message) {
+  const bool is_known =
+      dispatch_frame<Error, PublishRequest, PublishAccepted, PublishAck, WatchRequest, WatchAccepted, Hello,
+                     RegisterNode, RedirectNode, DirectoryUpdate, OpenChannel, OpenChannelReply,
+                     ReportChannel, WatchLeader, LeaderNotice, CloseStream, OpenInput, InputUnit,
+                     InputProgress, SwitchServer, ReplayOffer, ReplayRequest, ReplayEnd, ReplayFinished,
+                     LogBehind, Subscribe, SubscribeAccepted, VideoPart, AudioPart, OutputEnded, OfferLease,
+                     ResumeLease, DetachLease, ReserveLease, LeaseAccepted, LeaseRefused, ReleaseLease, Work,
+                     WorkResult, Append, AppendReply, VoteRequest, VoteReply, TakeLeadership, RecoveryQuery,
+                     RecoveryAnswer, RecoveryFetch, RecoveryEntries>(frame, [&](const auto& message) {
         spdlog::debug("from {}: {}{}", sender.get_name(), get_type_name(message), describe_value(message));
       });
   if (!is_known) spdlog::debug("from {}: type={} size={}", sender.get_name(), frame.type, frame.body.size());

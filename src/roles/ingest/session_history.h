@@ -1,0 +1,41 @@
+#pragma once
+
+#include "adapters/links/link_pool.h"
+#include "client/unit_ring.h"
+#include "protocol/peer/replay_messages.h"
+
+namespace tracksplit {
+
+/// What an ingest knows of the settled input of one session, for a log that loses it in a takeover.
+class SessionHistory {
+ public:
+  /// Adds what the session has been told on earlier connections.
+  void apply_request(const PublishRequest& request);
+  /// Call it before add_unit for the units that `message` settles.
+  void apply_progress(const InputProgress& message);
+  void add_unit(StampedUnit stamped, Duration timestamp_offset, Instant now);
+  /// A publisher without SettledInput has continued at `unit`, so an unknown leader has settled the earlier
+  /// ones.
+  void settle_before(const Unit& unit, Duration timestamp_offset);
+
+  /// Does nothing unless some leader has accepted the session.
+  void send_offer(Link& link, const StreamKey& stream, bool has_publisher_ring) const;
+  void send_replay(Link& link, const ReplayRequest& request) const;
+
+  bool was_accepted() const { return was_accepted_; }
+  const SettledInput& get_settled() const { return offer_.settled; }
+  /// Of the last acknowledged unit, with the session's offset.
+  std::optional<SourceTime> get_last_timestamp() const {
+    return std::max(offer_.last_timestamps.video, offer_.last_timestamps.audio);
+  }
+  size_t get_payload_byte_count() const { return ring_.get_payload_byte_count(); }
+
+ private:
+  void advance_end(const PerSource<uint64_t>& end_sequence);
+
+  ReplayOffer offer_;
+  UnitRing ring_;
+  bool was_accepted_ = false;
+};
+
+}  // namespace tracksplit
