@@ -46,7 +46,8 @@ class Viewer::Impl {
     bool is_unchecked = false;
   };
 
-  void send_request(ServerConnection& server, uint8_t redirect_count) const {
+  void send_request(ServerConnection& server, uint8_t redirect_count) {
+    requested_timestamps_[server.get_address()] = options_.last_timestamps;
     server.send(
         WatchRequest{.channel = options_.channel,
                      .language = options_.language,
@@ -55,13 +56,12 @@ class Viewer::Impl {
                      .pin_incarnation = options_.pin_incarnation,
                      .redirect_count = redirect_count,
                      .rendition = options_.is_adaptive ? std::optional(decoder_rendition_) : std::nullopt,
-                     .accepts_salvage = options_.accepts_salvage && !options_.pin_incarnation,
                      .last_timestamps = options_.last_timestamps});
   }
 
   // Each path calls the application last, because a handler may destroy the viewer.
   void handle_frame(const Frame& frame) {
-    dispatch_frame<Bundle, WatchAccepted, SalvageAvailable, WatchEnded, ChannelSuspension, RenditionChange,
+    dispatch_frame<Bundle, WatchAccepted, UnitsLost, WatchEnded, ChannelSuspension, RenditionChange,
                    BundlesSkipped>(frame, [this](const auto& message) { handle_message(message); });
   }
 
@@ -70,6 +70,7 @@ class Viewer::Impl {
     if (bundle.index != next_index_) {
       return reject_server(fmt::format("received bundle index={}, expected {}", bundle.index, next_index_));
     }
+    const UnitsLost loss = std::exchange(next_loss_, {});
     if (next_index_++ < options_.cursor->next_bundle) return;
     const bool is_first_of_connection = !std::exchange(has_connection_delivered_, true);
     if (decoder_rendition_ != connection_rendition_ && has_decoder_state_ &&
@@ -94,7 +95,17 @@ class Viewer::Impl {
       lag_.add_bundle(runtime_.now(), bundle.video.frames.back().unit.timestamp);
       connection_.set_lag_allowance(lag_.get_allowance());
     }
-    if (handlers_.on_bundle) handlers_.on_bundle(bundle);
+    if (report_loss(loss) && handlers_.on_bundle) handlers_.on_bundle(bundle);
+  }
+
+  /// Returns false if the handler has destroyed the viewer.
+  bool report_loss(const UnitsLost& loss) {
+    if (loss.ranges.empty() || !handlers_.on_loss) return true;
+    bool is_alive = false;
+    auto mark_alive = lifetime_.guard_callback([&] { is_alive = true; });
+    handlers_.on_loss(loss);
+    mark_alive();
+    return is_alive;
   }
 
   /// Returns false if the connection's first unit of a track repeats an earlier one. An edge detects a log
@@ -118,21 +129,11 @@ class Viewer::Impl {
   void handle_message(const RenditionChange& change) { connection_rendition_ = change.rendition; }
 
   void handle_message(const BundlesSkipped& skipped) {
-    // A live salvage can continue in another one.
-    const bool starts_salvage =
-        skipped.end_bundle > first_salvage_bundle &&
-        (skipped.first_bundle <= first_salvage_bundle ||
-         (options_.accepts_salvage && skipped.first_bundle >= first_live_salvage_bundle));
-    const bool is_requested = starts_salvage
-                                  ? options_.accepts_salvage || skipped.first_bundle == first_salvage_bundle
-                                  : options_.is_adaptive;
-    if (!is_requested || !connection_.is_accepted() || skipped.first_bundle != next_index_ ||
+    if (!options_.is_adaptive || !connection_.is_accepted() || skipped.first_bundle != next_index_ ||
         skipped.end_bundle < next_index_) {
       return reject_server(fmt::format("received a skip from bundle={} to {} at bundle={}",
                                        skipped.first_bundle, skipped.end_bundle, next_index_));
     }
-    if (starts_salvage && next_index_ != options_.cursor->next_bundle) return repeat_request();
-    if (starts_salvage) has_decoder_state_ = false;
     next_index_ = skipped.end_bundle;
     if (next_index_ <= options_.cursor->next_bundle) return;
     const BundleIndex first_bundle = std::exchange(options_.cursor->next_bundle, next_index_);
@@ -141,17 +142,20 @@ class Viewer::Impl {
   }
 
   void handle_message(WatchAccepted accepted) {
-    if (connection_.is_accepted() && accepted.cursor.next_bundle >= first_live_salvage_bundle &&
-        next_index_ != options_.cursor->next_bundle)
-      return repeat_request();
-    next_index_ = accepted.cursor.next_bundle;
-    // The previous connection has kept delivering since this hedge sent its request.
-    if (options_.cursor && !connection_.is_accepted() &&
-        accepted.cursor.incarnation == options_.cursor->incarnation) {
-      if (next_index_ < first_salvage_bundle && options_.cursor->next_bundle >= first_live_salvage_bundle)
-        return repeat_request();
-      accepted.cursor.next_bundle = std::max(next_index_, options_.cursor->next_bundle);
+    // The previous connection may have kept delivering since this hedge sent its request.
+    const bool is_hedge = options_.cursor && !connection_.is_accepted();
+    const bool is_behind = is_hedge
+                               ? requested_timestamps_[connection_.get_address()] != options_.last_timestamps
+                               : options_.cursor && next_index_ != options_.cursor->next_bundle;
+    if (is_behind && accepted.cursor.incarnation != options_.cursor->incarnation) {
+      return handle_interruption(
+          {.code = ErrorCode::unavailable, .message = "the hedge is behind the viewer at a takeover"});
     }
+    requested_timestamps_.clear();
+    next_loss_ = {};
+    next_index_ = accepted.cursor.next_bundle;
+    if (is_hedge && accepted.cursor.incarnation == options_.cursor->incarnation)
+      accepted.cursor.next_bundle = std::max(next_index_, options_.cursor->next_bundle);
     if (options_.cursor && accepted.cursor != options_.cursor &&
         accepted.cursor.incarnation <= options_.cursor->incarnation) {
       return reject_server(
@@ -179,11 +183,7 @@ class Viewer::Impl {
     end_suspension();
   }
 
-  void handle_message(const SalvageAvailable&) {
-    if (!options_.cursor) return reject_server("received SalvageAvailable before WatchAccepted");
-    if (const auto on_salvage = std::exchange(handlers_.on_salvage, nullptr))
-      on_salvage({options_.cursor->incarnation, first_salvage_bundle});
-  }
+  void handle_message(const UnitsLost& loss) { next_loss_ = loss; }
 
   void handle_message(const ChannelSuspension& suspension) {
     is_suspended_ = !suspension.reason.empty();
@@ -191,11 +191,6 @@ class Viewer::Impl {
   }
 
   void handle_message(const WatchEnded&) { finish(std::nullopt); }
-
-  /// The two connections of a hedge can leave the output for salvages with different origins.
-  void repeat_request() {
-    handle_interruption({.code = ErrorCode::unavailable, .message = "the hedge is behind a salvage"});
-  }
 
   void reject_server(const std::string& cause) {
     handle_interruption({.code = ErrorCode::malformed_message,
@@ -235,8 +230,12 @@ class Viewer::Impl {
   LagEstimator lag_;
   /// The last delivered frame, packet and caption of the incarnation.
   std::array<TrackEnd, 3> track_ends_;
+  /// By address, of the requests since the last acceptance.
+  std::map<std::string, TrackTimestamps> requested_timestamps_;
   /// Of the current connection.
   BundleIndex next_index_ = 0;
+  /// It is reported with the next bundle, so that only one connection does that.
+  UnitsLost next_loss_;
   RenditionIndex connection_rendition_ = best_rendition;
   bool has_connection_delivered_ = false;
   /// Of the last delivered bundle.

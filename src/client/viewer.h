@@ -13,24 +13,23 @@ struct ViewerOptions {
   std::string token;
   /// Empty starts at the latest keyframe.
   std::optional<Cursor> cursor;
+  /// Keeps waiting for the mergers of the broadcast, even if a later one has taken its name.
   bool pin_incarnation = false;
   /// Keeps retrying while the channel does not exist yet.
   bool wait_for_channel = false;
   /// Lets the edge send a lower rendition or audio alone, and skip bundles, while the link is too slow.
   bool is_adaptive = false;
-  /// At a lost quorum, the units that were not output yet arrive as fallback after a skip of the index.
-  /// Otherwise they arrive in an incarnation of their own.
-  bool accepts_salvage = true;
   /// With `cursor`: the get_last_timestamps() of the viewer that has read up to it.
   TrackTimestamps last_timestamps;
 };
 
-/// Watches one output. It reconnects by itself and resumes at its cursor, so each bundle arrives once.
+/// Watches one output. It reconnects by itself and resumes at its cursor, so each unit arrives once.
 class Viewer {
  public:
   /// Each handler is optional, and may call or destroy the viewer.
   struct Handlers {
-    /// After every WatchAccepted. A new incarnation is a discontinuity.
+    /// After every WatchAccepted. A new incarnation follows a takeover: its indexes are unrelated, its
+    /// timestamps continue, and its first frame needs no earlier bundle.
     std::function<void(const WatchAccepted& accepted, const std::string& address)> on_accepted;
     /// Payload checksums are left to the application.
     std::function<void(const Bundle& bundle)> on_bundle;
@@ -40,13 +39,11 @@ class Viewer {
     std::function<void(std::optional<Error>)> on_finished;
     /// A connection failed before any answer; the viewer tries again.
     std::function<void(const Error& cause)> on_unreachable;
-    /// The output is about to end early. A pinned viewer at `cursor` gets its remaining units as fallback.
-    std::function<void(const Cursor& cursor)> on_salvage;
     /// The cluster has suspended or resumed the channel.
     std::function<void(const ChannelSuspension& suspension)> on_suspension;
-    /// With `is_adaptive` or `accepts_salvage`. The next bundle's video starts with a keyframe.
+    /// With `is_adaptive`. The next bundle's video starts with a keyframe.
     std::function<void(const BundlesSkipped& skipped)> on_skip;
-    /// A takeover has lost these acknowledged units. It precedes the first bundle after them.
+    /// A takeover has found no copy of these units. The viewer may have received the first of them before it.
     std::function<void(const UnitsLost& loss)> on_loss;
   };
 

@@ -54,7 +54,7 @@ afterEach(() => mock.timers.reset());
 test('resumes at its cursor on another edge', () => {
   startWatching();
   sockets[0].onclose();
-  assert.deepEqual(sockets[1].request, { host: 'b', incarnation: '7', next_bundle: '1', redirect_count: '254', rendition: '0', salvage: '1' });
+  assert.deepEqual(sockets[1].request, { host: 'b', incarnation: '7', next_bundle: '1', redirect_count: '254', rendition: '0' });
   sockets[1].acceptRequest(1).sendBundles(1, 2);
   assert.deepEqual(events, [1, 2]);
 });
@@ -131,7 +131,7 @@ test('drops a refused language or cursor', () => {
   sockets[0].sendError(UNKNOWN_LANGUAGE);
   sockets[1].acceptRequest(0).sendBundles(0);
   sockets[1].sendError(CURSOR_EXPIRED);
-  assert.deepEqual(sockets[2].request, { host: 'b', redirect_count: '0', rendition: '0', salvage: '1' });
+  assert.deepEqual(sockets[2].request, { host: 'b', redirect_count: '0', rendition: '0' });
 });
 
 test('keeps its language and its connection if the token has expired before a switch', () => {

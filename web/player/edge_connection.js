@@ -10,8 +10,10 @@ import { decodeMessage, Rendition } from './messages.js';
  * @typedef {Extract<Message, {type: 'bundle'}> & {videoPrefix: VideoPrefix, audioHeader: TrackHeader, rendition: number,
  *   time?: number}} Bundle
  *   `time` is that of its frame, or else of its first packet.
- * @typedef {Exclude<Message, {type: 'header' | 'filler' | 'delays' | 'rendition' | 'bundle'}> | Bundle | {type: 'silence'} |
- *   {type: 'failure'}} EdgeEvent
+ * @typedef {Extract<Message, {type: 'accepted'}> & {previousCursor: Cursor | null}} Acceptance
+ *   `previousCursor` is the connection's position before it, or else the requested one.
+ * @typedef {Exclude<Message, {type: 'header' | 'filler' | 'delays' | 'rendition' | 'bundle' | 'accepted'}> | Bundle |
+ *   Acceptance | {type: 'silence'} | {type: 'failure'}} EdgeEvent
  */
 
 // A healthy edge is silent for at most 80 ms.
@@ -31,9 +33,12 @@ export class EdgeConnection {
   /** As the edge has measured it; 0 if it is unknown. */
   roundTripMs = 0;
   startTime = performance.now();
+  hasBundle = false;
 
   #socket;
   #onEvent;
+  /** @type {Cursor | null} */
+  #requestedCursor = null;
   /** For the next description. @type {number[]} */
   #delaysMs = [];
   #allowanceMs;
@@ -58,6 +63,10 @@ export class EdgeConnection {
     this.address = url.host;
     this.language = url.searchParams.get('language') ?? '';
     this.hasRequestedCursor = url.searchParams.has('next_bundle');
+    if (this.hasRequestedCursor) {
+      const [incarnation, nextBundle] = ['incarnation', 'next_bundle'].map((name) => BigInt(url.searchParams.get(name) ?? 0));
+      this.#requestedCursor = { incarnation, nextBundle };
+    }
     this.#isAwaitingKeyframe = !this.hasRequestedCursor;
     this.#link = link;
     this.#onEvent = onEvent;
@@ -102,10 +111,12 @@ export class EdgeConnection {
       return { type: 'failure' };
     }
     switch (message?.type) {
-      case 'accepted':
+      case 'accepted': {
+        const previousCursor = this.cursor ?? this.#requestedCursor;
         this.cursor = { incarnation: message.incarnation, nextBundle: message.nextBundle };
         this.#allowanceMs = Math.max(this.handshakeMs - MIN_SUSPICION_TIMEOUT_MS / 2, 0) + message.writeIntervalMs;
-        return message;
+        return { ...message, previousCursor };
+      }
       case 'header':
       case 'filler':
         if (message.type === 'header' && !message.isVideo) this.#audioHeader = message;
@@ -127,6 +138,7 @@ export class EdgeConnection {
       case 'bundle':
         if (!this.#audioHeader || message.index !== this.cursor?.nextBundle) return { type: 'failure' };
         ++this.cursor.nextBundle;
+        this.hasBundle = true;
         return {
           ...message,
           videoPrefix: this.#videoPrefix.splice(0),

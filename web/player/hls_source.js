@@ -20,7 +20,7 @@ const PROBLEMS_BY_STATUS = { 404: 'offline', 410: 'stopped', 415: 'unplayable' }
 const POLL_TIMEOUT_MS = 10_000;
 // Whole segments on a long path have a larger target, at which playback is not live any more.
 const MAX_LIVE_LATENCY_S = 8;
-// The longest wait for an ended playlist's last frames while its successor is live.
+// The longest wait for an ended playlist's last frames while the next incarnation is live.
 const MAX_PLAYOUT_MS = 2000;
 
 /** @param {{name: string}} track */

@@ -27,7 +27,6 @@ import { getTokenProblem, RETRY_DELAY_MS } from './source.js';
  * @property {(problem: Problem) => void} onProblem It lasts until the next bundle.
  */
 
-const FIRST_SALVAGE_BUNDLE = 1n << 48n;
 const MAX_CONNECTION_COUNT = 4;
 const MAX_REDIRECT_COUNT = 4;
 const REDIRECT_AFTER_FAILURE = 254;
@@ -140,7 +139,6 @@ export class StreamClient {
     url.host = address;
     if (this.#language) url.searchParams.set('language', this.#language);
     url.searchParams.set('redirect_count', String(this.#isProxied ? REDIRECT_DECLINED : redirectCount));
-    url.searchParams.set('salvage', '1');
     if (this.#isAdaptive) url.searchParams.set('rendition', String(this.#decoderRendition));
     if (this.#cursor && performance.now() - this.#contactTime + this.lagMs < MAX_BACKLOG_MS) {
       url.searchParams.set('incarnation', String(this.#cursor.incarnation));
@@ -253,29 +251,29 @@ export class StreamClient {
     }
   }
 
-  /** @param {EdgeConnection} connection @param {Cursor} cursor */
-  #handleAcceptance(connection, { incarnation, nextBundle }) {
+  /** @param {EdgeConnection} connection @param {Cursor & {previousCursor: Cursor | null}} acceptance */
+  #handleAcceptance(connection, { incarnation, nextBundle, previousCursor }) {
     const isSkip = !connection.hasRequestedCursor && incarnation === this.#cursor?.incarnation && nextBundle > this.#cursor.nextBundle;
     if (this.#cursor && !isSkip && incarnation <= this.#cursor.incarnation) {
       if (incarnation < this.#cursor.incarnation || nextBundle > this.#cursor.nextBundle) this.#handleFailure(connection, 0);
       return;
     }
+    // After a takeover, the edge has continued from the connection's position, which another one may have passed.
+    const isBehind = previousCursor && (previousCursor.incarnation !== this.#cursor?.incarnation || previousCursor.nextBundle < this.#cursor.nextBundle);
+    if (isBehind && this.#cursor) return this.#handleFailure(connection, 0);
     this.#continueAt(connection, { incarnation, nextBundle }, isSkip);
   }
 
-  /** @param {EdgeConnection} connection @param {{firstBundle: bigint, endBundle: bigint}} skip */
-  #handleSkip(connection, { firstBundle, endBundle: nextBundle }) {
-    // A salvage from an earlier bundle would repeat units that another connection has delivered.
-    const startsSalvage = firstBundle < FIRST_SALVAGE_BUNDLE && nextBundle >= FIRST_SALVAGE_BUNDLE;
-    if (nextBundle >= FIRST_SALVAGE_BUNDLE && firstBundle !== this.#cursor?.nextBundle) return this.#handleFailure(connection, 0);
-    if (this.#cursor && nextBundle > this.#cursor.nextBundle) this.#continueAt(connection, { ...this.#cursor, nextBundle }, !startsSalvage);
+  /** @param {EdgeConnection} connection @param {{endBundle: bigint}} skip */
+  #handleSkip(connection, { endBundle: nextBundle }) {
+    if (this.#cursor && nextBundle > this.#cursor.nextBundle) this.#continueAt(connection, { ...this.#cursor, nextBundle }, true);
   }
 
   /** @param {EdgeConnection} connection @param {Cursor} cursor @param {boolean} isSkip */
   #continueAt(connection, cursor, isSkip) {
     if (isSkip || !this.#cursor) this.#decoderRendition = Rendition.audioOnly;
     // Without a cursor, the edge may have chosen another broadcast.
-    if (!connection.hasRequestedCursor) this.#lastTimes.clear();
+    if (!connection.hasRequestedCursor && !connection.hasBundle) this.#lastTimes.clear();
     this.#cursor = cursor;
     this.#hasDecoderState = this.#isWaitingForStream = false;
     this.#contactTime = performance.now();

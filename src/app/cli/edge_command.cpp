@@ -5,6 +5,7 @@
 #include "base/core/usable_cores.h"
 #include "media/hls/hls_server.h"
 #include "roles/edge/edge.h"
+#include "roles/edge/generations.h"
 
 namespace tracksplit {
 namespace {
@@ -38,14 +39,16 @@ void run_edge(const EdgeFlags& flags) {
   if (!flags.http_listen_address.empty()) {
     http.emplace(
         loop,
-        ViewerHandlers{
-            .on_internal_viewer =
-                [&](auto connection) { edge->accept_internal_viewer(std::move(connection)); },
-            .on_browser =
-                [&](auto connection, auto request, const auto& refusal) {
-                  edge->accept_browser(std::move(connection), std::move(request), refusal);
-                },
-            .is_retained = [&](ChannelId id) { return runner.get_directory().find_channel(id) != nullptr; }},
+        ViewerHandlers{.on_internal_viewer =
+                           [&](auto connection) { edge->accept_internal_viewer(std::move(connection)); },
+                       .on_browser =
+                           [&](auto connection, auto request, const auto& refusal) {
+                             edge->accept_browser(std::move(connection), std::move(request), refusal);
+                           },
+                       .is_retained =
+                           [&](ChannelId id) {
+                             return find_channel_of_incarnation(runner.get_directory(), id) != nullptr;
+                           }},
         HlsOptions{.listen_address = flags.http_listen_address,
                    .check_token = options.node.check_token,
                    .check_session_token = make_session_token_check(flags.node, runner.get_config()),

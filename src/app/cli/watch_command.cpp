@@ -67,7 +67,8 @@ class OutputMonitor {
                        handle_finished(error);
                        on_finished();
                      },
-                 .on_unreachable = [this](const Error& cause) { warn_once(cause); }}) {}
+                 .on_unreachable = [this](const Error& cause) { warn_once(cause); },
+                 .on_loss = [this](const UnitsLost& loss) { report_loss(loss); }}) {}
 
   void print_report() {
     if (is_finished_ || !last_bundle_time_) return;
@@ -86,6 +87,15 @@ class OutputMonitor {
     if (previous != ChannelId::none && previous != incarnation_) {
       spdlog::warn("{}: discontinuity: incarnation {} follows {}", language_, to_integer(incarnation_),
                    to_integer(previous));
+    }
+  }
+
+  void report_loss(const UnitsLost& loss) const {
+    for (const LostRange& range : loss.ranges) {
+      spdlog::warn("{}: the {} from {:.3f} s to {:.3f} s is lost", language_,
+                   range.source == Source::video ? "video" : "audio",
+                   to_seconds(range.first_timestamp.time_since_epoch()),
+                   to_seconds(range.end_timestamp.time_since_epoch()));
     }
   }
 

@@ -126,7 +126,7 @@ void HlsStream::handle_probe_message(const Bundle& bundle) {
   incarnation_ = probed_incarnation_;
   if (description_.languages.empty())
     return handle_error({ErrorCode::unavailable, "the channel's feed has closed"});
-  live_index_ = description_.released_end - 1;
+  live_index_ = std::max(description_.released_end - 1, description_.first_bundle);
   const MediaSpan span = get_media_span(bundle).value_or(MediaSpan{});
   const bool is_paused = bundle.video.frames.empty() || is_held_picture(bundle.video);
   const Duration duration = backfill_duration + (is_paused ? max_picture_hold : 0s);
@@ -134,6 +134,7 @@ void HlsStream::handle_probe_message(const Bundle& bundle) {
       duration / std::clamp(span.end - span.start, min_bundle_interval, max_bundle_interval);
   // The probe starts at the last keyframe, which can be older: the picture may be still, or keyframes rare.
   first_index_ = std::min(live_index_ - std::min(live_index_, backfill_count), bundle.index);
+  first_index_ = std::max(first_index_, description_.first_bundle);
   start_outputs();
   on_change_(nullptr);
 }
@@ -150,17 +151,14 @@ void HlsStream::start_outputs() {
   video_renditions_.clear();
   first_time_.reset();
   aligner_ = OutputAligner(description_.output_delays);
-  add_video_rendition({make_video_packager(load_cmaf_muxer()), first_index_});
+  add_video_rendition(make_rendition(make_video_packager(load_cmaf_muxer())));
   output_renditions_.assign(description_.languages.size(), {});
   for (size_t index = 0; index < description_.languages.size(); ++index) {
     const auto add_rendition = [&](Kind kind, std::string name, std::string language) {
       output_renditions_[index].push_back(renditions_.size());
-      renditions_.push_back(
-          {kind,
-           std::move(name),
-           std::move(language),
-           {kind == Kind::audio ? make_audio_packager(load_cmaf_muxer()) : make_caption_packager(),
-            first_index_}});
+      renditions_.push_back({kind, std::move(name), std::move(language),
+                             make_rendition(kind == Kind::audio ? make_audio_packager(load_cmaf_muxer())
+                                                                : make_caption_packager())});
     };
     const std::string& language = description_.languages[index];
     // Outputs may carry a late caption in different bundles, so shared captions always come from the first.
@@ -172,13 +170,14 @@ void HlsStream::start_outputs() {
     if (shared == sharing_outputs.end() && language != original_language)
       add_rendition(Kind::captions, "captions-" + language, language);
     add_rendition(Kind::audio, "audio-" + language, language);
-    connections_.push_back(
-        open_connection({.channel = channel_name_,
-                         .language = language,
-                         .cursor = Cursor{incarnation_, first_index_},
-                         .accepts_salvage = true},
-                        [this, index](const Frame& frame) { align_output_frame(index, frame); }));
+    connections_.push_back(open_connection(
+        {.channel = channel_name_, .language = language, .cursor = Cursor{incarnation_, first_index_}},
+        [this, index](const Frame& frame) { align_output_frame(index, frame); }));
   }
+}
+
+Rendition HlsStream::make_rendition(std::unique_ptr<Packager> packager) const {
+  return {std::move(packager), first_index_, description_.first_bundle};
 }
 
 void HlsStream::align_output_frame(size_t output_index, const Frame& frame) {
@@ -200,26 +199,10 @@ bool HlsStream::is_end_of_output(const Frame& frame) const {
 void HlsStream::handle_output_frame(size_t output_index, const Frame& frame) {
   if (frame.type == Bundle::type) {
     add_bundle(output_index, decode<Bundle>(frame.body));
-  } else if (frame.type == BundlesSkipped::type) {
-    enter_salvage(output_index, decode<BundlesSkipped>(frame.body));
-  } else if (frame.type == SalvageAvailable::type) {
-    is_truncated_ = true;
   } else if (is_end_of_output(frame)) {
+    is_truncated_ |= frame.type == WatchAccepted::type;
     finish_output(output_index);
   }
-}
-
-void HlsStream::enter_salvage(size_t output_index, const BundlesSkipped& skip) {
-  is_truncated_ = true;
-  for (const size_t index : output_renditions_[output_index])
-    renditions_[index].rendition.enter_salvage(skip);
-  // A delayed output stops seconds before the processed video does.
-  const std::vector<Duration>& delays = description_.output_delays;
-  if (delays.empty() || delays[output_index] == std::ranges::min(delays)) {
-    for (const size_t index : video_renditions_) renditions_[index].rendition.enter_salvage(skip);
-  }
-  for (const NamedRendition& named : renditions_) named.cached_playlist = {};
-  on_change_(nullptr);
 }
 
 void HlsStream::add_bundle(size_t output_index, const Bundle& bundle) {
@@ -270,11 +253,12 @@ void HlsStream::add_video_rendition(Rendition rendition) {
 bool HlsStream::extend_backfill(const Bundle& live_bundle) {
   const Rendition& video = renditions_.front().rendition;
   const std::optional<MediaSpan> span = get_media_span(live_bundle);
-  if (video.get_segments().size() >= required_segment_count || first_index_ == 0 || has_reached_retention_ ||
+  if (video.get_segments().size() >= required_segment_count || first_index_ == description_.first_bundle ||
+      has_reached_retention_ ||
       (span && span->start - first_time_.value_or(span->start) >= max_backfill_duration))
     return false;
   previous_first_index_ = first_index_;
-  first_index_ -= std::min(first_index_, live_index_ - first_index_ + 1);
+  first_index_ -= std::min(first_index_ - description_.first_bundle, live_index_ - first_index_ + 1);
   start_outputs();
   return true;
 }

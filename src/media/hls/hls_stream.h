@@ -66,10 +66,10 @@ class HlsStream {
   void handle_probe_message(const Bundle& bundle);
   void handle_probe_message(const WatchEnded&);
   void start_outputs();
+  Rendition make_rendition(std::unique_ptr<Packager> packager) const;
   void align_output_frame(size_t output_index, const Frame& frame);
   bool is_end_of_output(const Frame& frame) const;
   void handle_output_frame(size_t output_index, const Frame& frame);
-  void enter_salvage(size_t output_index, const BundlesSkipped& skip);
   void add_bundle(size_t output_index, const Bundle& bundle);
   /// Returns the bundle in each rendition that has been seen, best first, and starts the new ones.
   std::vector<Bundle> split_video(const Bundle& bundle);

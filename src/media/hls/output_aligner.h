@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "protocol/client/rendition_messages.h"
+#include "protocol/client/client_messages.h"
 
 namespace tracksplit {
 
@@ -21,14 +21,8 @@ class OutputAligner {
   /// No frame of the output follows one with `is_last`.
   void add_frame(size_t output_index, const Frame& frame, bool is_last) {
     Output& output = outputs_[output_index];
-    if (frame.type == BundlesSkipped::type) {
-      const auto skip = decode<BundlesSkipped>(frame.body);
-      output.skipped_count += skip.end_bundle - skip.first_bundle;
-    }
     const BundleIndex end =
-        frame.type == Bundle::type
-            ? decode<BundleIndex>(frame.body.slice(0, sizeof(BundleIndex))) + 1 - output.skipped_count
-            : 0;
+        frame.type == Bundle::type ? decode<BundleIndex>(frame.body.slice(0, sizeof(BundleIndex))) + 1 : 0;
     output.frames.emplace_back(end, frame);
     if (output.is_early) return;
     released_end_ = is_last ? std::numeric_limits<BundleIndex>::max() : std::max(released_end_, end);
@@ -53,8 +47,6 @@ class OutputAligner {
 
   struct Output {
     bool is_early = false;
-    /// Each output has a live salvage with other indexes, which are aligned as if they were consecutive.
-    BundleIndex skipped_count = 0;
     /// Each with the index after its bundle, or zero for another message.
     std::deque<std::pair<BundleIndex, Frame>> frames;
   };

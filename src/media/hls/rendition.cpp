@@ -44,21 +44,23 @@ uint64_t make_content_id(uint64_t position, uint32_t checksum) {
 
 }  // namespace
 
-Rendition::Rendition(std::unique_ptr<Packager> packager, BundleIndex first_index)
+Rendition::Rendition(std::unique_ptr<Packager> packager, BundleIndex first_index, BundleIndex origin_index)
     : packager_(std::move(packager)),
       next_index_(first_index),
-      is_previewing_(first_index == 0),
+      origin_index_(origin_index),
+      is_previewing_(first_index == origin_index),
       gap_budget_(max_gap_budget) {}
 
-bool Rendition::add_bundle(const Bundle& bundle) {
+bool Rendition::add_bundle(Bundle bundle) {
   if (bundle.index != next_index_ || is_finished_) return false;
   ++next_index_;
+  bundle.index -= origin_index_;
   if (is_previewing_) {
     previewed_bundles_.push_back(bundle);
     if (packager_->preview_bundle(bundle) || previewed_bundles_.size() == max_segment_bundle_count)
       end_preview();
   } else {
-    append_bundle(bundle);
+    append_bundle(std::move(bundle));
   }
   return std::exchange(has_changed_, false);
 }
@@ -68,7 +70,7 @@ void Rendition::end_preview() {
   for (const Bundle& bundle : std::exchange(previewed_bundles_, {})) append_bundle(bundle);
 }
 
-void Rendition::append_bundle(const Bundle& bundle) {
+void Rendition::append_bundle(Bundle bundle) {
   PartInput& part = pending_part_;
   MediaSpan span = get_media_span(bundle).value_or(MediaSpan{part.span.end, part.span.end});
   span.end = std::min(span.end, span.start + max_bundle_duration);
@@ -85,7 +87,7 @@ void Rendition::append_bundle(const Bundle& bundle) {
     throw std::runtime_error(fmt::format("segment {} exceeds max_segment_bundle_count={}", *segment_number_,
                                          max_segment_bundle_count));
   }
-  part.bundles.push_back(bundle);
+  part.bundles.push_back(std::move(bundle));
   part.span.end = std::max(span.end, part.span.end + 1us);
   // Completing the part before the bundle that would overfill it arrives saves a frame interval of delay.
   if (part.span.end + (span.end - span.start) - part.span.start > part_target_duration) complete_part();
@@ -103,7 +105,13 @@ void Rendition::finish() {
 
 void Rendition::truncate() {
   if (is_finished_) return;
-  start_divergence();
+  end_preview();
+  const bool has_open_part = pending_part_.span.start != pending_part_.span.end;
+  complete_part();
+  // Another edge may have a longer part with this start.
+  if (has_open_part && !segments_.empty())
+    segments_.back().parts.back().id = pending_part_.span.start.count() - 1;
+  has_diverged_ = true;
   finish();
 }
 
@@ -112,23 +120,6 @@ void Rendition::abort() {
   has_diverged_ = true;
   if (!segments_.empty()) segments_.back().is_complete = false;
   is_finished_ = true;
-}
-
-void Rendition::enter_salvage(const BundlesSkipped& skip) {
-  if (skip.first_bundle != next_index_ || is_finished_) return;
-  start_divergence();
-  next_index_ = skip.end_bundle;
-}
-
-void Rendition::start_divergence() {
-  if (has_diverged_) return;
-  end_preview();
-  const bool has_open_part = pending_part_.span.start != pending_part_.span.end;
-  complete_part();
-  // Another edge may have a longer part with this start.
-  if (has_open_part && !segments_.empty())
-    segments_.back().parts.back().id = pending_part_.span.start.count() - 1;
-  has_diverged_ = true;
 }
 
 void Rendition::start_timeline(Duration time, bool is_first_bundle) {
@@ -195,8 +186,7 @@ void Rendition::complete_part() {
   if (span.start == span.end) return;
   const PartInput input = std::exchange(pending_part_, {.span = {span.end, span.end}});
   Part part{span, packager_->package_part(input)};
-  part.id = has_diverged_ ? make_content_id(span.start / 1ms, compute_checksum(part.content.data))
-                          : span.start.count();
+  part.id = span.start.count();
   if (input.starts_segment) {
     if (segments_.empty() && (span.start < warmup_end_ || !part.content.is_reproducible)) return;
     if (segments_.size() == retained_segment_count) segments_.pop_front();

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "media/hls/packager.h"
-#include "protocol/client/rendition_messages.h"
+#include "protocol/client/client_messages.h"
 
 namespace tracksplit {
 
@@ -48,18 +48,17 @@ class Rendition {
     Duration get_duration() const { return parts.back().span.end - parts.front().span.start; }
   };
 
-  Rendition(std::unique_ptr<Packager> packager, BundleIndex first_index);
+  /// The incarnation starts at `origin_index`. The packager gets that bundle as index zero.
+  Rendition(std::unique_ptr<Packager> packager, BundleIndex first_index, BundleIndex origin_index = 0);
 
   /// Ignores any but the next bundle. Returns true if a part or segment was completed. Throws
   /// std::runtime_error for media that cannot be packaged.
-  bool add_bundle(const Bundle& bundle);
+  bool add_bundle(Bundle bundle);
   void finish();
   /// Ends an output that other edges may have received further.
   void truncate();
   /// Like truncate, but lists no further segment.
   void abort();
-  /// Continues with a live salvage, unless it starts at another bundle than the next.
-  void enter_salvage(const BundlesSkipped& skip);
   /// Allows gaps of a further `duration` to be filled; beyond that, a gap restarts the timeline. The owner
   /// passes the real time that has elapsed, so that a source may pause for as long as it likes.
   void extend_gap_budget(Duration duration);
@@ -85,8 +84,7 @@ class Rendition {
   };
 
   void end_preview();
-  void start_divergence();
-  void append_bundle(const Bundle& bundle);
+  void append_bundle(Bundle bundle);
   void start_timeline(Duration time, bool is_first_bundle);
   /// Completes what cannot hold a bundle with `span`.
   void advance_timeline(MediaSpan span, const Bundle& bundle);
@@ -101,6 +99,7 @@ class Rendition {
 
   PackagerPointer packager_;
   BundleIndex next_index_;
+  BundleIndex origin_index_;
   bool is_previewing_;
   std::vector<Bundle> previewed_bundles_;
   /// The segment of `pending_part_`; none before the first bundle.

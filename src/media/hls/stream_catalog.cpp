@@ -31,7 +31,7 @@ std::shared_ptr<StreamCatalog::Entry> StreamCatalog::get_entry(const std::string
       break;
     }
   }
-  // Only the edge knows whether a finished stream has a successor.
+  // Only the edge knows whether a later incarnation follows a finished stream.
   if (entry == nullptr ||
       (incarnation == ChannelId::none && entry->is_finished && now - entry->start_time >= restart_interval))
     entry = add_entry(channel_name, incarnation, now);

@@ -14,8 +14,7 @@ std::optional<WatchRequest> parse_stream_request(const HttpRequest& request) {
   WatchRequest result{.channel = request.path[1],
                       .language = get_parameter("language"),
                       .token = get_parameter("token"),
-                      .redirect_count = static_cast<uint8_t>(*redirect_count),
-                      .accepts_salvage = get_parameter("salvage") == "1"};
+                      .redirect_count = static_cast<uint8_t>(*redirect_count)};
   if (const std::string_view token = request.get_bearer_token(); !token.empty()) result.token = token;
   if (request.query.contains("rendition")) {
     const std::optional<uint64_t> rendition = parse_number(get_parameter("rendition"));

@@ -11,9 +11,9 @@
 namespace tracksplit {
 
 /// As Cursor::next_bundle on an internal viewer connection: the latest join point of that incarnation.
-inline constexpr BundleIndex latest_join_bundle = first_salvage_bundle - 1;
+inline constexpr BundleIndex latest_join_bundle = (BundleIndex{1} << 48U) - 1;
 
-/// Precedes the first bundle of each incarnation on an internal viewer connection.
+/// Precedes the first bundle on an internal viewer connection.
 struct FeedDescription {
   static constexpr MessageType type = 99;
   uint64_t cluster_id = 0;
@@ -25,6 +25,8 @@ struct FeedDescription {
   std::vector<std::string> source_caption_outputs;
   /// See SubscribeAccepted.
   std::vector<Duration> output_delays;
+  /// The bundles before it belong to the playlists of earlier generations.
+  BundleIndex first_bundle = 0;
 };
 
 /// What operators have stopped or revoked.

@@ -49,15 +49,14 @@ void AdaptiveSender::start_stream() {
 }
 
 size_t AdaptiveSender::send_bundles(Feed& feed, size_t output_index, BundleIndex& next_bundle,
-                                    AnnouncedFormat& announced_format) {
+                                    BundleIndex end, BundleEncoder& encoder) {
   const BundleCache& cache = *feed.get_cache();
-  const BundleIndex end = cache.get_released_end(output_index);
   const bool is_measured = sample_link();
   size_t max_size = max_viewer_queue_size - std::min(connection_.get_queued_size(), max_viewer_queue_size);
   if (!is_measured) {
     target_ = best_rendition;
   } else if (is_congested()) {
-    if (next_bundle < end) handle_congestion(cache, output_index, next_bundle);
+    if (next_bundle < end) handle_congestion(cache, output_index, next_bundle, end);
     return 0;
   } else if (next_bundle < end) {
     const double rate =
@@ -69,7 +68,7 @@ size_t AdaptiveSender::send_bundles(Feed& feed, size_t output_index, BundleIndex
   const BundleIndex first_index = next_bundle;
   size_t size = 0;
   while (next_bundle < end && size < max_size)
-    size += send_bundle(feed, output_index, next_bundle++, announced_format);
+    size += send_bundle(feed, output_index, next_bundle++, encoder);
   if (is_measured && next_bundle >= end) {
     backlog_start_ = runtime_.now();
     probe_link(cache, output_index, size);
@@ -95,7 +94,7 @@ bool AdaptiveSender::sample_link() {
 bool AdaptiveSender::is_congested() const { return link_.get_queue_delay() > max_queue_delay; }
 
 void AdaptiveSender::handle_congestion(const BundleCache& cache, size_t output_index,
-                                       BundleIndex& next_bundle) {
+                                       BundleIndex& next_bundle, BundleIndex end) {
   const Instant now = runtime_.now();
   const Duration allowance = 2 * link_.get_round_trip();
   const Duration backlog = now - std::max(cache.get_entry(next_bundle).last_release_time, start_time_);
@@ -107,7 +106,7 @@ void AdaptiveSender::handle_congestion(const BundleCache& cache, size_t output_i
       link_.get_delivery_rate(audio_only_delay) < cache.get_byte_rate(output_index, lowest);
   const bool ends_video = target_ == audio_only_rendition || (rendition_ >= lowest && is_too_slow);
   lower_target(ends_video ? audio_only_rendition : std::max(rendition_, lowest));
-  if (backlog >= max_backlog + allowance) skip_to_live(cache, output_index, next_bundle);
+  if (backlog >= max_backlog + allowance) skip_to_live(cache, next_bundle, end);
 }
 
 void AdaptiveSender::lower_target(RenditionIndex target) {
@@ -116,8 +115,7 @@ void AdaptiveSender::lower_target(RenditionIndex target) {
   next_probe_time_ = runtime_.now();
 }
 
-void AdaptiveSender::skip_to_live(const BundleCache& cache, size_t output_index, BundleIndex& next_bundle) {
-  const BundleIndex end = cache.get_released_end(output_index);
+void AdaptiveSender::skip_to_live(const BundleCache& cache, BundleIndex& next_bundle, BundleIndex end) {
   const BundleIndex index = cache.find_keyframe(target_, {next_bundle, end}).value_or(next_bundle);
   if (index == next_bundle) return;
   send_to_viewer(connection_, protocol_, BundlesSkipped{next_bundle, index});
@@ -126,7 +124,7 @@ void AdaptiveSender::skip_to_live(const BundleCache& cache, size_t output_index,
 }
 
 size_t AdaptiveSender::send_bundle(Feed& feed, size_t output_index, BundleIndex index,
-                                   AnnouncedFormat& announced_format) {
+                                   BundleEncoder& encoder) {
   const BundleCache& cache = *feed.get_cache();
   // A replay holds up to a group of pictures, which takes a second on a link that just carries its rendition.
   // The lowest rendition's is short.
@@ -135,9 +133,7 @@ size_t AdaptiveSender::send_bundle(Feed& feed, size_t output_index, BundleIndex 
     lower_target(std::max(rendition_, lowest));
   if (rendition_ != target_) switch_rendition(cache, index);
   const SharedFramesPointer frames =
-      std::exchange(needs_keyframe_, false)
-          ? feed.collect_first_frames(protocol_, output_index, index, announced_format, rendition_)
-          : feed.collect_frames(protocol_, output_index, {index, index + 1}, announced_format, rendition_);
+      encoder.encode_bundle(feed, output_index, index, rendition_, std::exchange(needs_keyframe_, false));
   for (const Bytes& slice : frames->slices) connection_.send_encoded(slice);
   return frames->size;
 }

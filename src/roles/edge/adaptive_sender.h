@@ -1,7 +1,7 @@
 #pragma once
 
 #include "roles/edge/bandwidth_probe.h"
-#include "roles/edge/feed.h"
+#include "roles/edge/bundle_encoder.h"
 
 namespace tracksplit {
 
@@ -32,10 +32,10 @@ class AdaptiveSender {
   BundleIndex choose_first_bundle(const BundleCache& cache, size_t output_index, BundleIndex join_point);
   /// Follows each WatchAccepted.
   void start_stream();
-  /// Advances `next_bundle` over what it sends or skips, and returns the number of sent bundles. Call it
-  /// again within a timer tick while bundles remain or `is_probing`.
-  size_t send_bundles(Feed& feed, size_t output_index, BundleIndex& next_bundle,
-                      AnnouncedFormat& announced_format);
+  /// Advances `next_bundle` over what it sends or skips below `end`, and returns the number of sent bundles.
+  /// Call it again within a timer tick while bundles remain or `is_probing`.
+  size_t send_bundles(Feed& feed, size_t output_index, BundleIndex& next_bundle, BundleIndex end,
+                      BundleEncoder& encoder);
 
   bool is_probing() const { return probe_.has_value(); }
   /// Whether a WriteGroup may serve the viewer. The group asks before each write.
@@ -45,12 +45,13 @@ class AdaptiveSender {
   /// Returns false if the transport reports no deliveries.
   bool sample_link();
   bool is_congested() const;
-  void handle_congestion(const BundleCache& cache, size_t output_index, BundleIndex& next_bundle);
+  void handle_congestion(const BundleCache& cache, size_t output_index, BundleIndex& next_bundle,
+                         BundleIndex end);
   /// Also ends a probe, and starts the next one once the viewer has caught up.
   void lower_target(RenditionIndex target);
-  void skip_to_live(const BundleCache& cache, size_t output_index, BundleIndex& next_bundle);
+  void skip_to_live(const BundleCache& cache, BundleIndex& next_bundle, BundleIndex end);
   /// Returns the bundle's size.
-  size_t send_bundle(Feed& feed, size_t output_index, BundleIndex index, AnnouncedFormat& announced_format);
+  size_t send_bundle(Feed& feed, size_t output_index, BundleIndex index, BundleEncoder& encoder);
   /// Changes to `target_` or towards it, if the bundle allows that.
   void switch_rendition(const BundleCache& cache, BundleIndex index);
   void probe_link(const BundleCache& cache, size_t output_index, size_t written_size);

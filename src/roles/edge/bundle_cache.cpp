@@ -8,6 +8,7 @@
 #include "base/core/checksum.h"
 #include "base/core/held_picture.h"
 #include "media/h264/renditions.h"
+#include "roles/edge/viewer_protocol.h"
 
 namespace tracksplit {
 namespace {
@@ -79,7 +80,9 @@ bool BundleCache::add_video(const EncodedVideoPart& part, const BundleArrival& a
   if (part.index > get_video_end()) {
     throw ProtocolError(fmt::format("video part index={} skips index={}", part.index, get_video_end()));
   }
-  Entry entry{.is_join_point = part.is_join_point, .frame_prefixes = std::vector<Bytes>(outputs_.size())};
+  Entry entry{.is_join_point = part.is_join_point,
+              .losses = part.losses,
+              .frame_prefixes = std::vector<Bytes>(outputs_.size())};
   split_video(entry, part);
   schedule_.add_bundle(arrival, now);
   // No later join point is due.
@@ -145,20 +148,6 @@ bool BundleCache::add_audio(const EncodedAudioPart& part) {
   return true;
 }
 
-Bundle BundleCache::decode_bundle(size_t output_index, BundleIndex index) const {
-  const Entry& entry = get_entry(index);
-  return {index, decode<BundleAudio>(entry.get_audio(output_index)), decode<BundleVideo>(entry.video)};
-}
-
-std::optional<Unit> BundleCache::find_main_unit(size_t output_index, BundleIndex index) const {
-  if (index < first_index_ || index >= get_received_end(output_index)) return std::nullopt;
-  const Entry& entry = get_entry(index);
-  if (const auto video = decode<BundleVideo>(entry.video); !video.frames.empty())
-    return video.frames.back().unit;
-  const auto audio = decode<BundleAudio>(entry.get_audio(output_index));
-  return audio.packets.empty() ? std::nullopt : std::optional(audio.packets.front().unit);
-}
-
 bool BundleCache::release_bundles(size_t output_index, Instant now) {
   Output& output = outputs_[output_index];
   TRACKSPLIT_CHECK(first_index_ <= output.released_end && output.received_end <= get_video_end());
@@ -213,6 +202,8 @@ SharedFramesPointer BundleCache::collect_frames(size_t output_index, BundleRange
   for (BundleIndex index = range.first; index < range.end; ++index) {
     const Entry& entry = get_entry(index);
     const Bytes& video = entry.get_video(rendition);
+    if (!entry.losses.empty())
+      frames->append(encode_for_viewer(ViewerProtocol::native, UnitsLost{entry.losses}));
     frames->append(&video == &entry.video
                        ? entry.frame_prefixes[output_index]
                        : encode_frame_prefix(index, entry.get_audio(output_index), video.size()));
@@ -221,18 +212,41 @@ SharedFramesPointer BundleCache::collect_frames(size_t output_index, BundleRange
   return frames;
 }
 
-Bundle BundleCache::make_first_bundle(size_t output_index, BundleIndex index,
-                                      RenditionIndex rendition) const {
+Bundle BundleCache::edit_bundle(size_t output_index, BundleIndex index, RenditionIndex rendition,
+                                const BundleEdit& edit) const {
   Bundle bundle{.index = index, .audio = decode<BundleAudio>(get_entry(index).get_audio(output_index))};
-  std::vector<OutputUnit>& frames = bundle.video.frames;
-  for (BundleIndex next = find_keyframe(rendition, {first_index_, index + 1}).value_or(index); next <= index;
-       ++next) {
+  auto& [packets, captions] = bundle.audio;
+  packets.erase(packets.begin(), packets.begin() + static_cast<ptrdiff_t>(edit.removed_packet_count));
+  captions.erase(captions.begin(), captions.begin() + static_cast<ptrdiff_t>(edit.removed_caption_count));
+  if (edit.video == BundleEdit::Video::removed) return bundle;
+  const std::optional<BundleIndex> keyframe =
+      edit.video == BundleEdit::Video::with_references
+          ? find_keyframe(rendition == all_renditions ? best_rendition : rendition, {first_index_, index + 1})
+          : index;
+  for (BundleIndex next = keyframe.value_or(index); next <= index; ++next) {
+    if (next < index && get_entry(next).has_held_picture) continue;
     for (OutputUnit& frame : decode<BundleVideo>(get_entry(next).get_video(rendition)).frames) {
       if (next < index) frame.unit.flags |= unit_flags::decode_only;
-      frames.push_back(std::move(frame));
+      bundle.video.frames.push_back(std::move(frame));
     }
   }
   return bundle;
+}
+
+EncodedVideoPart BundleCache::make_video_part(BundleIndex index) const {
+  const Entry& entry = get_entry(index);
+  return {.index = index,
+          .is_join_point = entry.is_join_point,
+          .losses = entry.losses,
+          .body = {entry.get_video(all_renditions)}};
+}
+
+bool BundleCache::has_references(BundleIndex index) const {
+  for (BundleIndex end = index + 1; end > first_index_; --end) {
+    if (const Entry& entry = get_entry(end - 1); entry.is_join_point || entry.keyframes[best_rendition])
+      return true;
+  }
+  return false;
 }
 
 std::optional<BundleIndex> BundleCache::find_keyframe(RenditionIndex rendition, BundleRange range) const {

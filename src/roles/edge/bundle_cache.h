@@ -20,6 +20,23 @@ struct BundleRange {
   bool operator==(const BundleRange&) const = default;
 };
 
+/// How one viewer's bundle differs from the shared one.
+struct BundleEdit {
+  enum class Video : uint8_t {
+    unchanged,
+    removed,
+    /// The frames since the rendition's cached keyframe precede it as decode-only.
+    with_references,
+  };
+
+  Video video = Video::unchanged;
+  /// From the front.
+  size_t removed_packet_count = 0;
+  size_t removed_caption_count = 0;
+
+  auto operator<=>(const BundleEdit&) const = default;
+};
+
 /// For relays and the HLS packager: the video as its stage has returned it.
 inline constexpr RenditionIndex all_renditions = 254;
 
@@ -41,7 +58,9 @@ class BundleCache {
     bool has_held_picture = false;
     /// Zero without a frame.
     Duration frame_duration{};
-    SourceTime frame_timestamp;
+    std::optional<SourceTime> frame_timestamp;
+    /// Viewers get them before the bundle.
+    std::vector<LostRange> losses;
     /// The best rendition's encoded BundleVideo, shared by all outputs. Private pictures have been removed.
     Bytes video;
     /// The same with all renditions in each payload, and then each lower rendition. Empty if there is none.
@@ -69,11 +88,6 @@ class BundleCache {
   bool add_video(const EncodedVideoPart& part, const BundleArrival& arrival, Instant now);
   bool add_audio(const EncodedAudioPart& part);
 
-  /// Decodes the best rendition of a bundle that the output has received.
-  Bundle decode_bundle(size_t output_index, BundleIndex index) const;
-  /// Returns the bundle's frame, or else its first packet, whose timestamp increases from each bundle to the
-  /// next. Empty if the output's bundle is not cached, or has only captions.
-  std::optional<Unit> find_main_unit(size_t output_index, BundleIndex index) const;
   /// Releases the output's complete bundles that are due, in order. Returns whether there were any.
   bool release_bundles(size_t output_index, Instant now);
   std::optional<Instant> get_next_release_time() const;
@@ -95,13 +109,17 @@ class BundleCache {
     TRACKSPLIT_CHECK(first_index_ <= index && index < get_video_end());
     return entries_[index - first_index_];
   }
-  /// Returns the output's Bundle frames in the cached `range`, in two slices each.
+  /// Returns the output's messages for the cached `range`. Each Bundle has two slices.
   SharedFramesPointer collect_frames(size_t output_index, BundleRange range, RenditionIndex rendition) const;
-  /// Returns the bundle with the rendition's frames since its cached keyframe, the earlier ones as
-  /// decode-only.
-  Bundle make_first_bundle(size_t output_index, BundleIndex index, RenditionIndex rendition) const;
+  /// Decodes a bundle that the output has received.
+  Bundle edit_bundle(size_t output_index, BundleIndex index, RenditionIndex rendition,
+                     const BundleEdit& edit) const;
+  /// Returns the video part that has filled the entry, apart from its stream and its arrival.
+  EncodedVideoPart make_video_part(BundleIndex index) const;
   /// Returns the last bundle in `range` at which the rendition can start. Audio alone can start at any.
   std::optional<BundleIndex> find_keyframe(RenditionIndex rendition, BundleRange range) const;
+  /// The cache has a keyframe or a join point at or before the cached `index`.
+  bool has_references(BundleIndex index) const;
   /// Of the last frame.
   RenditionIndex get_lowest_rendition() const { return lowest_rendition_; }
   /// The mean bytes per second of the output's cached bundles, apart from replays; zero without video.

@@ -177,7 +177,10 @@ class Edge::Impl {
     if (!options_.on_access_change) return;
     AccessRules rules{.blocks = directory_.get_blocks()};
     for (const auto& [id, channel] : directory_.get_channels()) {
-      if (channel.is_stopped) rules.stopped_incarnations.insert(id);
+      if (!channel.is_stopped) continue;
+      rules.stopped_incarnations.insert(id);
+      for (const GenerationEntry& generation : channel.generations)
+        rules.stopped_incarnations.insert(generation.id);
     }
     options_.on_access_change(std::move(rules));
   }

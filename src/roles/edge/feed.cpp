@@ -22,11 +22,41 @@ Feed::Feed(Runtime& runtime, ChannelId channel, std::optional<BundleRange> range
       last_progress_time_(runtime.get_observed_time()),
       release_timer_(runtime.create_timer([this] { release_bundles(); })) {}
 
+void Feed::copy_shared_bundles(const Feed& replaced, const SubscribeAccepted& accepted) {
+  generations_ = Generations(channel_, accepted.cuts);
+  const ChannelId generation = replaced.generations_.get_latest();
+  const BundleCache& source = *replaced.cache_;
+  const BundleIndex end = std::min(source.get_complete_end(), generations_.get_min_shared_end(generation));
+  if (!generations_.contains(generation) || end <= source.get_first_index() ||
+      accepted.languages != replaced.languages_)
+    return;
+  SubscribeAccepted start = accepted;
+  start.first_bundle = source.get_first_index();
+  start.backlog_end = 0;
+  create_cache(start);
+  frame_interval_ = replaced.frame_interval_;
+  const ReleaseSchedule& schedule = source.get_schedule();
+  for (BundleIndex index = start.first_bundle; index < end; ++index) {
+    cache_->add_video(source.make_video_part(index),
+                      schedule.has_delay() ? schedule.get_arrival(index) : BundleArrival{}, runtime_.now());
+    for (uint8_t output = 0; output < languages_.size(); ++output)
+      cache_->add_audio(
+          {.index = index, .output_index = output, .body = {source.get_entry(index).get_audio(output)}});
+  }
+  release_bundles();
+}
+
+void Feed::mark_replaced() {
+  is_replaced_ = true;
+  status_ = {};
+}
+
 Subscribe Feed::make_subscription(uint64_t serial) {
   Subscribe subscription{.stream = {channel_, serial}};
   if (range_) {
     subscription.first_bundle = range_->first;
     subscription.end_bundle = range_->end;
+    subscription.starts_at_join_point = includes_references_ && !cache_;
   }
   if (cache_) subscription.first_bundle = cache_->get_complete_end();
   if (cache_ && !cache_->get_output_delays().empty()) {
@@ -44,23 +74,28 @@ void Feed::handle_message(const SubscribeAccepted& accepted) {
     throw ProtocolError(fmt::format("output_count={} is not from 1 to {}", output_count, max_output_count));
   }
   const BundleIndex expected_index = requested_bundle_.value_or(accepted.first_bundle);
-  if (accepted.first_bundle != expected_index) {
+  if (includes_references_ && !cache_ ? accepted.first_bundle > expected_index
+                                      : accepted.first_bundle != expected_index) {
     throw ProtocolError(
         fmt::format("accepted first_bundle={} instead of {}", accepted.first_bundle, expected_index));
   }
   if (cache_) {
-    resubscription_time_ = runtime_.now();
     timestamp_guard_ = TimestampGuard(*cache_, languages_.size());
     return handle_message(OutputSuspension{});
   }
-  cache_.emplace(accepted.first_bundle, output_count, accepted.format);
+  create_cache(accepted);
+  notify_all_readers();
+}
+
+void Feed::create_cache(const SubscribeAccepted& accepted) {
+  generations_ = Generations(channel_, accepted.cuts);
+  cache_.emplace(accepted.first_bundle, accepted.languages.size(), accepted.format);
   cache_->set_delays(accepted.playout_delay, accepted.output_delays, accepted.backlog_end);
   for (size_t index = 0; index < accepted.output_delays.size(); ++index) {
     if (accepted.output_delays[index] > 0us) delayed_suspension_reasons_.try_emplace(index);
   }
   format_ = accepted.format;
   languages_ = accepted.languages;
-  notify_all_readers();
 }
 
 void Feed::handle_message(const EncodedVideoPart& part, std::optional<BundleArrival> arrival) {
@@ -73,8 +108,8 @@ void Feed::handle_message(const EncodedVideoPart& part, std::optional<BundleArri
     if (cache_->get_schedule().has_delay()) arrival->units.video = {runtime_.read_clocks().monotonic_time};
   }
   if (!cache_->add_video(part, *arrival, runtime_.now())) return;
-  if (const BundleCache::Entry& entry = cache_->get_entry(part.index); entry.frame_duration > 0us)
-    sample_frame(FramePoint::edge_received, channel_, entry.frame_timestamp);
+  if (const std::optional<SourceTime> timestamp = cache_->get_entry(part.index).frame_timestamp)
+    sample_frame(FramePoint::edge_received, channel_, *timestamp);
   const std::optional<Instant> previous_time = std::exchange(last_bundle_time_, runtime_.now());
   if (previous_time && !range_) gaps_.add_sample(runtime_.now() - *previous_time);
   if (part.is_join_point) {
@@ -82,7 +117,8 @@ void Feed::handle_message(const EncodedVideoPart& part, std::optional<BundleArri
     if (!video.frames.empty())
       frame_interval_ = std::max<Duration>(video.frames.back().unit.get_duration(), 1ms);
   }
-  if (range_ && cache_->get_byte_count() > max_replay_byte_count) range_->end = part.index + 1;
+  if (range_ && !includes_references_ && cache_->get_byte_count() > max_replay_byte_count)
+    range_->end = part.index + 1;
   handle_progress();
 }
 
@@ -129,32 +165,10 @@ const std::string& Feed::get_suspension_reason(size_t output_index) const {
   return found != delayed_suspension_reasons_.end() ? found->second : suspension_reason_;
 }
 
-void Feed::handle_message(const OutputEnded& ended) {
+void Feed::handle_message(const OutputEnded&) {
   if (!cache_) throw ProtocolError("OutputEnded precedes SubscribeAccepted");
   is_ended_ = true;
-  is_interrupted_ = ended.is_interrupted;
-  has_salvage_ = ended.has_salvage;
-  is_truncated_ = ended.is_truncated;
-  unverified_end_ = ended.unverified_end;
-  end_time_ = runtime_.get_observed_time();
-  live_salvage_start_ = ended.live_salvage_start;
-  last_resumable_bundle_ = ended.last_resumable_bundle;
   notify_all_readers();
-}
-
-std::optional<UnverifiedEnd> Feed::get_unverified_end() const {
-  std::optional<UnverifiedEnd> end = unverified_end_;
-  if (end) end->report_timeout -= std::min(end->report_timeout, runtime_.get_observed_time() - end_time_);
-  return end;
-}
-
-bool Feed::reopen_salvage() {
-  if (!is_ended_ || !range_ || range_->first < first_live_salvage_bundle || !has_readers() ||
-      cache_->get_complete_end() == range_->first)
-    return false;
-  is_ended_ = false;
-  last_progress_time_ = runtime_.get_observed_time();
-  return true;
 }
 
 void Feed::fail_readers(Error error) {
@@ -169,6 +183,8 @@ void Feed::set_status(const FeedStatus& status) {
 void Feed::evict_bundles(Duration cache_duration) {
   if (cache_ && !range_) cache_->evict_bundles(runtime_.now(), cache_duration);
   for (auto& [rendition, fragments] : fragments_) fragments.evict_bundles();
+  edited_frames_.clear();
+  last_timestamps_.clear();
 }
 
 SharedFramesPointer Feed::collect_frames(ViewerProtocol protocol, size_t output_index, BundleRange range,
@@ -186,11 +202,30 @@ SharedFramesPointer Feed::collect_first_frames(ViewerProtocol protocol, size_t o
   TRACKSPLIT_CHECK(index < cache_->get_released_end(output_index));
   if (protocol == ViewerProtocol::browser)
     return get_fragments(rendition).collect_first_frames(output_index, index, announced_format);
-  ByteQueue output;
-  write_frame(output, cache_->make_first_bundle(output_index, index, rendition));
+  return collect_edited_frames(protocol, output_index, index, rendition,
+                               {BundleEdit::Video::with_references});
+}
+
+SharedFramesPointer Feed::collect_edited_frames(ViewerProtocol protocol, size_t output_index,
+                                                BundleIndex index, RenditionIndex rendition,
+                                                const BundleEdit& edit) {
+  TRACKSPLIT_CHECK(index < cache_->get_released_end(output_index));
+  SharedFramesPointer& result = edited_frames_[{protocol, output_index, index, rendition, edit}];
+  if (result != nullptr) return result;
+  if (protocol == ViewerProtocol::browser)
+    return result = get_fragments(rendition).convert_edited_bundle(output_index, index, edit);
   auto frames = std::make_shared<SharedFrames>();
-  frames->append(output.take_all());
-  return frames;
+  if (const std::vector<LostRange>& losses = cache_->get_entry(index).losses; !losses.empty())
+    frames->append(encode_for_viewer(protocol, UnitsLost{losses}));
+  frames->append(encode_for_viewer(protocol, cache_->edit_bundle(output_index, index, rendition, edit)));
+  return result = frames;
+}
+
+const TrackTimestamps& Feed::get_last_timestamps(size_t output_index, BundleIndex end) {
+  end = std::min(end, cache_->get_received_end(output_index));
+  const auto [item, is_new] = last_timestamps_.try_emplace({output_index, end});
+  if (is_new) item->second = find_last_timestamps(*cache_, output_index, end);
+  return item->second;
 }
 
 FragmentCache& Feed::get_fragments(RenditionIndex rendition) {
@@ -221,15 +256,9 @@ uint32_t Feed::count_viewers() const {
   return viewer_count;
 }
 
-bool Feed::has_released_bundle() const {
-  for (size_t index = 0; index < languages_.size(); ++index) {
-    if (cache_->get_released_end(index) > 0) return true;
-  }
-  return false;
-}
-
 bool Feed::is_incomplete() const {
-  return !is_ended_ && !error_ && !(range_ && cache_ && cache_->get_complete_end() >= range_->end);
+  return !is_ended_ && !is_replaced_ && !error_ &&
+         !(range_ && cache_ && cache_->get_complete_end() >= range_->end);
 }
 
 void Feed::notify_readers(ReaderList& readers) {

@@ -5,6 +5,8 @@
 
 #include "adapters/status/duration_histogram.h"
 #include "roles/edge/fragment_cache.h"
+#include "roles/edge/generations.h"
+#include "roles/edge/splice.h"
 #include "roles/edge/timestamp_guard.h"
 #include "roles/edge/viewer_protocol.h"
 
@@ -22,41 +24,35 @@ class FeedReader
 
 /// What the directory and the links say about a feed's channel.
 struct FeedStatus {
-  /// The next incarnation of the timeline, if there is one.
-  ChannelId successor = ChannelId::none;
-  /// The successor has output, and no running merger has more bundles for this feed, so viewers move on
-  /// without waiting for its end.
-  bool is_abandoned = false;
-  /// The successor has started or the stream has ended, and the merger that serves this feed can add only a
-  /// salvage.
-  bool has_only_salvage = false;
   /// This edge cannot reach the channel's mergers, so its viewers should try another edge.
   bool is_cut_off = false;
   /// This edge suspects that it cannot reach the mergers, so viewers should hedge at another edge.
   bool may_be_cut_off = false;
-  /// The feed reads a provisional last copy of a live channel, whose leader another edge may reach.
-  bool may_be_behind = false;
-  /// That copy has been idle for too long, and the edge that may reach the leader is listed as down.
-  bool is_probably_behind = false;
   /// `may_be_cut_off` has lasted too long for the viewers that cannot hedge.
   bool is_probably_cut_off = false;
-  /// These two are the same for the successor, once no running merger has more bundles for this feed. Viewers
-  /// stay here while they cannot be accepted there, because a more current copy may return meanwhile.
-  bool may_successor_be_cut_off = false;
-  bool is_successor_probably_cut_off = false;
   /// The feed is incomplete, and no copy of its log remains.
   bool is_lost = false;
+  /// No merger has served the feed for long, and a later broadcast has taken the channel's name.
+  bool is_abandoned = false;
 
   bool operator==(const FeedStatus&) const = default;
 };
 
 /// One channel's output on this edge, and its readers. A live feed follows the channel from its latest join
 /// point; a replay feed holds one range of older bundles. FeedPool supplies the messages, from the
-/// channel leader or from another edge.
+/// channel leader or from another edge. All bundles of a feed are those of one generation's log.
 class Feed {
  public:
   /// `range` is empty for a live feed, which adds the time between its bundles to `gaps`.
   Feed(Runtime& runtime, ChannelId channel, std::optional<BundleRange> range, DurationHistogram& gaps);
+
+  /// For a new replay feed: its cache also gets the bundles since the join point before its range.
+  void include_references() { includes_references_ = true; }
+  /// For a new live feed: takes the bundles of `replaced` that the log which has sent `accepted` shares.
+  void copy_shared_bundles(const Feed& replaced, const SubscribeAccepted& accepted);
+  /// A later generation has cut this feed's log. It gets no further part, and releases those that it has.
+  /// Its readers learn that from notify_all_readers.
+  void mark_replaced();
 
   /// Returns the subscription that continues this feed.
   Subscribe make_subscription(uint64_t serial);
@@ -66,8 +62,6 @@ class Feed {
   void handle_message(const EncodedAudioPart& part);
   void handle_message(const OutputSuspension& suspension);
   void handle_message(const OutputEnded& ended);
-  /// Returns true if this is an ended live salvage with readers, which now awaits the units of another log.
-  bool reopen_salvage();
   /// Readers detach when they see the error.
   void fail_readers(Error error);
   void set_status(const FeedStatus& status);
@@ -77,6 +71,7 @@ class Feed {
   void attach_to_output(FeedReader& reader, size_t output_index);
   /// Notifies `reader` of every part that arrives and of state changes.
   void attach_reader(FeedReader& reader);
+  void notify_all_readers();
   bool has_readers() const;
   uint32_t count_viewers() const;
 
@@ -87,28 +82,25 @@ class Feed {
   /// Like collect_frames, for a viewer whose rendition starts at bundle `index`.
   SharedFramesPointer collect_first_frames(ViewerProtocol protocol, size_t output_index, BundleIndex index,
                                            AnnouncedFormat& announced_format, RenditionIndex rendition);
+  /// These two keep their results until the next evict_bundles, because viewers are spliced in crowds.
+  SharedFramesPointer collect_edited_frames(ViewerProtocol protocol, size_t output_index, BundleIndex index,
+                                            RenditionIndex rendition, const BundleEdit& edit);
+  const TrackTimestamps& get_last_timestamps(size_t output_index, BundleIndex end);
 
   ChannelId get_channel() const { return channel_; }
   const std::optional<BundleRange>& get_range() const { return range_; }
+  bool includes_references() const { return includes_references_; }
+  /// Valid with a cache.
+  const Generations& get_generations() const { return generations_; }
+  bool is_replaced() const { return is_replaced_; }
   /// Null until a subscription has been accepted.
   const BundleCache* get_cache() const { return cache_ ? &*cache_ : nullptr; }
   MediaFormat get_format() const { return format_; }
   const std::vector<std::string>& get_languages() const { return languages_; }
   /// The duration of the last join point's frame; very long before the first.
   Duration get_frame_interval() const { return frame_interval_; }
-  /// Some output has passed the incarnation's first bundle.
-  bool has_released_bundle() const;
   /// The cache holds the last bundle of the stream.
   bool is_ended() const { return is_ended_; }
-  /// The stream has ended, but its broadcast may continue in a later incarnation.
-  bool is_interrupted() const { return is_interrupted_; }
-  bool has_salvage() const { return has_salvage_; }
-  bool is_truncated() const { return is_truncated_; }
-  /// With the part of its timeout that remains.
-  std::optional<UnverifiedEnd> get_unverified_end() const;
-  /// See OutputEnded.
-  BundleIndex get_live_salvage_start() const { return live_salvage_start_; }
-  BundleIndex get_last_resumable_bundle() const { return last_resumable_bundle_; }
   /// See ChannelSuspension.
   const std::string& get_suspension_reason() const { return suspension_reason_; }
   /// The same, as of the output's delay ago.
@@ -119,8 +111,6 @@ class Feed {
   /// The error is that the log no longer continues the cached bundles, which holds at every edge.
   bool has_diverged() const { return has_diverged_; }
   const FeedStatus& get_status() const { return status_; }
-  /// When a further subscription was last accepted, which may be with another copy of the log.
-  Instant get_resubscription_time() const { return resubscription_time_; }
   /// Observed time since the last new part, or since construction.
   Duration get_idle_time() const { return runtime_.get_observed_time() - last_progress_time_; }
 
@@ -129,7 +119,7 @@ class Feed {
 
   static void notify_readers(ReaderList& readers);
   FragmentCache& get_fragments(RenditionIndex rendition);
-  void notify_all_readers();
+  void create_cache(const SubscribeAccepted& accepted);
   void handle_progress();
   void handle_divergence(BundleIndex index);
   void release_bundles();
@@ -140,7 +130,7 @@ class Feed {
   std::optional<BundleRange> range_;
   DurationHistogram& gaps_;
   std::optional<Instant> last_bundle_time_;
-  Instant resubscription_time_ = Instant::min();
+  Generations generations_{channel_};
   std::optional<BundleCache> cache_;
   /// Of the last subscription.
   std::optional<BundleIndex> requested_bundle_;
@@ -150,14 +140,11 @@ class Feed {
   std::vector<std::string> languages_;
   Duration frame_interval_ = max_unit_duration;
   bool is_ended_ = false;
-  bool is_interrupted_ = false;
-  bool has_salvage_ = false;
-  bool is_truncated_ = false;
-  std::optional<UnverifiedEnd> unverified_end_;
-  /// In observed time.
-  Instant end_time_;
-  BundleIndex live_salvage_start_ = 0;
-  BundleIndex last_resumable_bundle_ = 0;
+  bool is_replaced_ = false;
+  bool includes_references_ = false;
+  std::map<std::tuple<ViewerProtocol, size_t, BundleIndex, RenditionIndex, BundleEdit>, SharedFramesPointer>
+      edited_frames_;
+  std::map<std::pair<size_t, BundleIndex>, TrackTimestamps> last_timestamps_;
   std::string suspension_reason_;
   /// By output, if it is delayed.
   std::map<size_t, std::string> delayed_suspension_reasons_;

@@ -3,10 +3,8 @@
 #include <fmt/format.h>
 
 #include "adapters/directory/control_link.h"
-#include "adapters/directory/incarnations.h"
-#include "adapters/directory/orphans.h"
+#include "adapters/directory/holders.h"
 #include "adapters/links/sent_arrival.h"
-#include "protocol/peer/live_salvage.h"
 
 namespace tracksplit {
 namespace {
@@ -27,22 +25,6 @@ constexpr Duration cursor_request_timeout = 3 * default_timing.get_reply_timeout
 /// Feeds without readers are kept for this long, because viewers of a channel tend to arrive together.
 constexpr Duration unused_live_feed_timeout = 5s;
 constexpr Duration unused_replay_feed_timeout = 500ms;
-
-/// Whether a viewer that moves to `successor` gets a bundle, a further incarnation or an error at once.
-bool has_due_output(const Feed& successor) {
-  const FeedStatus& status = successor.get_status();
-  const bool is_empty = successor.get_cache() == nullptr || successor.get_cache()->get_video_end() == 0;
-  return successor.has_released_bundle() || status.is_cut_off ||
-         (is_empty && (successor.is_ended() || status.is_abandoned || status.is_lost));
-}
-
-/// The merger that now serves the channel may have a longer live salvage than the one that `feed` names.
-void discard_salvage_answer(Feed& feed) {
-  if (feed.get_range() && feed.get_range()->first >= first_live_salvage_bundle && feed.is_ended() &&
-      !feed.has_readers() && feed.get_range()->first < SalvageTailId::first_bundle &&
-      LiveSalvageId::decode_index(feed.get_range()->first).unit_count == 0)
-    feed.fail_readers({.code = ErrorCode::unavailable, .message = "the channel leader has changed"});
-}
 
 }  // namespace
 
@@ -72,34 +54,32 @@ Feed& FeedPool::get_live_feed(const ChannelEntry& channel, bool has_cursor) {
   return *route->feed;
 }
 
-Feed* FeedPool::get_replay_feed(const ChannelEntry& channel, BundleIndex index) {
-  return find_or_add_replay_feed(channel, index, index, options_.max_replay_count);
-}
-
-Feed* FeedPool::get_salvage_feed(const ChannelEntry& channel, BundleIndex index) {
-  // Each output may have its own origin, which takes one feed for the request and one for the bundles.
-  const bool is_allowed =
-      std::cmp_less_equal(std::ranges::distance(get_routes(channel.id)), 2 * max_output_count);
-  return find_or_add_replay_feed(channel, index, index, is_allowed ? SIZE_MAX : options_.max_replay_count);
+Feed* FeedPool::get_replay_feed(const ChannelEntry& channel, BundleIndex index, bool needs_references) {
+  return find_or_add_replay_feed(channel, index, index, options_.max_replay_count, needs_references);
 }
 
 Feed* FeedPool::get_lookahead_feed(const ChannelEntry& channel, BundleIndex index) {
   return find_or_add_replay_feed(channel, index, index - index % lookahead_alignment,
-                                 options_.max_replay_count / 2);
+                                 options_.max_replay_count / 2, false);
 }
 
 Feed* FeedPool::find_or_add_replay_feed(const ChannelEntry& channel, BundleIndex index,
-                                        BundleIndex first_index, size_t max_feed_count) {
+                                        BundleIndex first_index, size_t max_feed_count,
+                                        bool needs_references) {
   for (const auto& [key, route] : get_routes(channel.id)) {
     Feed& feed = *route->feed;
-    if (!feed.get_range() || !feed.get_range()->contains(index) || feed.get_error()) continue;
+    if (!feed.get_range() || !feed.get_range()->contains(index) || feed.get_error() || feed.is_replaced() ||
+        (needs_references && !feed.includes_references()))
+      continue;
     // A pending feed that starts before `first_index` is not shared: it may be refused as expired although
     // `index` is retained.
     if (feed.get_cache() != nullptr || feed.get_range()->first >= first_index) return &feed;
   }
   if (replay_feed_count_ >= max_feed_count) return nullptr;
   ++replay_feed_count_;
-  return &add_feed(channel, BundleRange{first_index, first_index + replay_bundle_count});
+  return &add_feed(channel, BundleRange{first_index, first_index + replay_bundle_count}, [&](Feed& feed) {
+    if (needs_references) feed.include_references();
+  });
 }
 
 bool FeedPool::is_recovering_from_pause() const {
@@ -128,12 +108,9 @@ bool FeedPool::handle_frame(Link& link, const Frame& frame) {
     }
     if constexpr (std::is_same_v<Message, CloseStream>) {
       handle_close(*route, message.error);
-    } else if constexpr (std::is_same_v<Message, OutputCaughtUp>) {
-      route->catch_up_time = runtime_.get_observed_time();
-      if (route->feed->get_status().successor != ChannelId::none)
-        route->feed->set_status(compute_status(*route));
     } else {
       if constexpr (std::is_same_v<Message, SubscribeAccepted>) {
+        if (!accept_generation(*route, message)) return;
         route->relay_accept_deadline.reset();
         if (route->is_tracking_leader) leaders_.confirm_leader(message.stream.channel);
       }
@@ -149,7 +126,7 @@ bool FeedPool::handle_frame(Link& link, const Frame& frame) {
     }
   };
   return dispatch_frame<EncodedAudioPart, EncodedVideoPart, SubscribeAccepted, OutputSuspension, OutputEnded,
-                        OutputCaughtUp, CloseStream>(frame, handle_message) ||
+                        CloseStream>(frame, handle_message) ||
          leaders_.handle_frame(link, frame);
 }
 
@@ -173,16 +150,16 @@ void FeedPool::handle_link_suspected(const Link& link) {
   }
 }
 
-Feed& FeedPool::add_feed(const ChannelEntry& channel, std::optional<BundleRange> range) {
+Feed& FeedPool::add_feed(const ChannelEntry& channel, std::optional<BundleRange> range,
+                         const std::function<void(Feed&)>& prepare_feed) {
   const Instant now = runtime_.get_observed_time();
   auto& route = routes_[{channel.id, ++last_serial_}];
   route = std::make_unique<Route>(
       Route{.feed = std::make_unique<Feed>(runtime_, channel.id, range, gaps_),
             .channel_name = channel.name,
             .next_relay_check_time = now + links_.get_timing().get_operation_timeout(),
-            .last_use_time = now,
-            .replacement_time = now,
-            .reachable_time = now});
+            .last_use_time = now});
+  if (prepare_feed) prepare_feed(*route->feed);
   const NodeEntry* parent = range ? nullptr : topology_.find_parent(channel.name);
   Link* parent_link = parent != nullptr ? &dial_relay(*parent) : nullptr;
   if (parent_link != nullptr && parent_link->is_up() && !parent_link->is_suspected()) {
@@ -198,7 +175,8 @@ Feed& FeedPool::add_feed(const ChannelEntry& channel, std::optional<BundleRange>
 
 FeedPool::Route* FeedPool::find_live_route(ChannelId channel) const {
   for (const auto& [key, route] : get_routes(channel)) {
-    if (!route->feed->get_range() && !route->feed->get_error()) return route.get();
+    if (!route->feed->get_range() && !route->feed->get_error() && !route->feed->is_replaced())
+      return route.get();
   }
   return nullptr;
 }
@@ -263,7 +241,8 @@ void FeedPool::open_subscription(Route& route, Link& link) {
   TRACKSPLIT_CHECK(route.is_tracking_leader == (route.relay == NodeId::none));
   route.link = link.get_id();
   route.serial = ++last_serial_;
-  route.catch_up_time.reset();
+  if (const ChannelEntry* channel = directory_.find_channel(route.feed->get_channel()))
+    route.generation_term = channel->get_generation_term();
   route.reported_viewer_count = 0;
   ++counters_.subscription_count;
   link.send(route.feed->make_subscription(route.serial));
@@ -277,6 +256,43 @@ void FeedPool::close_subscription(Route& route) {
   }
 }
 
+bool FeedPool::accept_generation(Route& route, const SubscribeAccepted& accepted) {
+  const ChannelId channel = route.feed->get_channel();
+  const ChannelId generation = Generations(channel, accepted.cuts).get_latest();
+  for (const auto& [key, other] : get_routes(channel)) {
+    if (other->feed->get_generations().get_latest() <= generation) continue;
+    close_subscription(route);
+    handle_close(route, {.code = ErrorCode::unavailable});
+    return false;
+  }
+  if (!accepted.cuts.empty()) replace_feeds(accepted);
+  return !route.feed->is_replaced();
+}
+
+void FeedPool::replace_feeds(const SubscribeAccepted& accepted) {
+  const ChannelId channel = accepted.stream.channel;
+  std::vector<Route*> replaced_routes;
+  for (const auto& [key, route] : get_routes(channel)) {
+    const Feed& feed = *route->feed;
+    if (feed.get_cache() != nullptr && !feed.is_replaced() &&
+        feed.get_generations().get_latest() < accepted.cuts.back().generation)
+      replaced_routes.push_back(route.get());
+  }
+  // No viewer may move before every feed of the earlier generation is marked.
+  const Route* live_route = find_live_route(channel);
+  for (Route* route : replaced_routes) route->feed->mark_replaced();
+  const ChannelEntry* entry = directory_.find_channel(channel);
+  if (live_route != nullptr && live_route->feed->is_replaced() && entry != nullptr) {
+    // The new leader may not have the history yet, and a delay holds many seconds of it.
+    add_feed(*entry, std::nullopt,
+             [&](Feed& feed) { feed.copy_shared_bundles(*live_route->feed, accepted); });
+  }
+  for (Route* route : replaced_routes) {
+    close_subscription(*route);
+    route->feed->notify_all_readers();
+  }
+}
+
 void FeedPool::handle_close(Route& route, const Error& error) {
   route.link = LinkId::none;
   if (route.relay != NodeId::none) return bypass_relay(route);
@@ -287,9 +303,6 @@ void FeedPool::handle_close(Route& route, const Error& error) {
 void FeedPool::handle_leader(ChannelId channel, Link& link) {
   for (const auto& [key, route] : get_routes(channel)) {
     discard_feed_if_stale(*route);
-    discard_salvage_answer(*route->feed);
-    // A delay can keep viewers in a salvage until a more current copy of its log returns.
-    if (route->feed->reopen_salvage()) follow_leader(*route);
     if (route->is_tracking_leader) open_subscription(*route, link);
   }
 }
@@ -314,6 +327,9 @@ void FeedPool::maintain_feeds() {
           {.code = ErrorCode::cursor_expired,
            .message = fmt::format("incarnation={} has expired", to_integer(feed.get_channel()))});
     }
+    if (feed.is_ended() && !feed.get_error() && has_missed_takeover(route))
+      feed.fail_readers(
+          {.code = ErrorCode::unavailable, .message = "the channel continues after a takeover"});
     feed.is_incomplete() ? maintain_relay(route) : stop_following(route);
     report_audience(route);
     feed.evict_bundles(options_.cache_duration);
@@ -324,6 +340,10 @@ void FeedPool::maintain_feeds() {
       discard_feed_if_stale(route);
     }
     if (feed.has_readers()) route.last_use_time = now;
+    // Its viewers move to that feed when their delay has passed.
+    if (Route* live_route =
+            feed.is_replaced() && feed.has_readers() ? find_live_route(feed.get_channel()) : nullptr)
+      live_route->last_use_time = now;
     if (now - route.last_use_time <
         (feed.get_range() ? unused_replay_feed_timeout : unused_live_feed_timeout)) {
       ++item;
@@ -369,12 +389,10 @@ void FeedPool::maintain_relay(Route& route) {
   const Instant now = runtime_.get_observed_time();
   if (route.relay != NodeId::none) relay_use_times_[route.relay] = now;
   if (route.relay_accept_deadline && now >= *route.relay_accept_deadline) bypass_relay(route);
-  // Only a merger can tell whether a replaced incarnation has more bundles.
-  if (route.feed->get_status().successor != ChannelId::none &&
-      route.feed->get_idle_time() >= links_.get_timing().silence_timeout) {
-    if (!route.is_tracking_leader) follow_leader(route);
-    return;
-  }
+  // The relay may be on the side of the replaced mergers.
+  if (route.relay != NodeId::none && route.feed->get_idle_time() >= links_.get_timing().silence_timeout &&
+      has_missed_takeover(route))
+    return bypass_relay(route);
   if (route.feed->get_range() || now < route.next_relay_check_time) return;
   route.next_relay_check_time = now + links_.get_timing().get_operation_timeout();
   const NodeEntry* parent = topology_.find_parent(route.channel_name);
@@ -385,78 +403,27 @@ void FeedPool::maintain_relay(Route& route) {
   }
 }
 
-FeedStatus FeedPool::compute_status(Route& route) {
-  const Feed& feed = *route.feed;
-  const ChannelEntry* channel = directory_.find_channel(feed.get_channel());
-  const ChannelEntry* next = find_next_incarnation(directory_, route.channel_name, feed.get_channel());
-  FeedStatus status{.successor = next != nullptr ? next->id : ChannelId::none};
-  if (next == nullptr || next->state == ChannelState::starting) {
-    route.replacement_time = route.reachable_time = runtime_.get_observed_time();
-    // No successor follows a stream that has ended. The delay leaves its last units to a new leader.
-    const Link* link = links_.find(route.link);
-    status.has_only_salvage =
-        channel != nullptr && channel->state >= ChannelState::stopping && !channel->is_interrupted &&
-        link != nullptr && link->get_peer() == channel->last_copy && route.catch_up_time &&
-        feed.is_incomplete() && feed.get_idle_time() >= 4 * links_.get_timing().silence_timeout;
-  } else {
-    if (route.is_tracking_leader && leaders_.describe_outage(feed.get_channel(), {}).reachable_count > 0)
-      route.reachable_time = runtime_.get_observed_time();
-    const Link* link = links_.find(route.link);
-    status.has_only_salvage =
-        feed.is_incomplete() && link != nullptr && link->is_responsive() && is_exhausted(route);
-    const Feed* successor = feed.is_incomplete() ? &get_live_feed(*next, false) : nullptr;
-    if (successor != nullptr && is_exhausted(route)) {
-      const FeedStatus& next_status = successor->get_status();
-      const bool is_awaited = next_status.successor == ChannelId::none && !next_status.is_cut_off;
-      status.is_abandoned = has_due_output(*successor);
-      status.may_successor_be_cut_off = is_awaited && next_status.may_be_cut_off;
-      status.is_successor_probably_cut_off = is_awaited && next_status.is_probably_cut_off;
-    }
-  }
-  if (channel != nullptr && channel->state == ChannelState::ended && feed.is_incomplete())
-    status.is_lost = list_remaining_holders(*channel, directory_.get_nodes()).empty();
-  // The last copy serves, so its viewers are not disconnected.
-  const bool reaches_last_copy =
-      channel != nullptr && channel->last_copy != NodeId::none && route.link != LinkId::none;
-  const Link* source = reaches_last_copy ? links_.find(route.link) : nullptr;
-  status.may_be_behind = source != nullptr && source->get_peer() == channel->last_copy &&
-                         channel->state == ChannelState::live && is_last_copy_provisional(*channel) &&
-                         route.is_tracking_leader &&
-                         leaders_.describe_outage(channel->id, {}).has_failed_majority();
-  status.is_probably_behind =
-      status.may_be_behind && feed.get_idle_time() >= max_output_delay && topology_.has_down_edge();
-  if (!status.is_lost && !reaches_last_copy && route.is_tracking_leader && channel != nullptr &&
-      feed.get_idle_time() >= links_.get_timing().heartbeat_interval)
-    evaluate_outage(feed, status);
-  return status;
+bool FeedPool::has_missed_takeover(const Route& route) const {
+  const ChannelEntry* channel = directory_.find_channel(route.feed->get_channel());
+  return channel != nullptr && channel->state == ChannelState::live &&
+         channel->get_generation_term() > route.generation_term;
 }
 
-bool FeedPool::is_exhausted(const Route& route) const {
-  if (!route.is_tracking_leader) return false;
+FeedStatus FeedPool::compute_status(const Route& route) const {
   const Feed& feed = *route.feed;
   const Timing& timing = links_.get_timing();
-  const Link* link = links_.find(route.link);
   const ChannelEntry* channel = directory_.find_channel(feed.get_channel());
-  const Duration wait_time =
-      std::min(feed.get_idle_time(), runtime_.get_observed_time() - route.replacement_time);
-  if (wait_time >= timing.close_timeout || channel == nullptr) return true;
-  if (link != nullptr && link->is_responsive()) {
-    if (!route.catch_up_time) return false;
-    if (channel->last_copy == link->get_peer()) return true;
-    // Unlike a last copy, a leader may commit more.
-    return feed.get_idle_time() >= timing.get_reply_timeout() &&
-           runtime_.get_observed_time() - *route.catch_up_time >= timing.heartbeat_interval;
-  }
-  if (feed.get_idle_time() < timing.get_reply_timeout()) return false;
-  // An interrupted log that regains its quorum ends, and still has bundles for this feed.
-  if (channel->state != ChannelState::ended && !may_need_last_copy(*channel, directory_.get_nodes()))
-    return true;
-  // A reachable merger is about to serve as the leader or the last copy. One that the coordinator still hears
-  // gets time to reconnect, or to withdraw the SilenceReport that a pause of this edge has caused.
-  const ChannelOutage outage = leaders_.describe_outage(channel->id, feed.get_idle_time());
-  return outage.reachable_count == 0 &&
-         (!outage.has_unconfirmed_failure ||
-          runtime_.get_observed_time() - route.reachable_time >= timing.silence_timeout);
+  FeedStatus status;
+  if (channel == nullptr || !feed.is_incomplete()) return status;
+  const ChannelEntry* latest = directory_.find_channel_by_name(route.channel_name);
+  status.is_abandoned = latest != nullptr && latest->id > channel->id &&
+                        latest->state != ChannelState::starting && route.link == LinkId::none &&
+                        feed.get_idle_time() >= timing.close_timeout;
+  status.is_lost = channel->state == ChannelState::ended &&
+                   list_remaining_holders(*channel, directory_.get_nodes()).empty();
+  if (!status.is_lost && route.is_tracking_leader && feed.get_idle_time() >= timing.heartbeat_interval)
+    evaluate_outage(feed, status);
+  return status;
 }
 
 void FeedPool::evaluate_outage(const Feed& feed, FeedStatus& status) const {

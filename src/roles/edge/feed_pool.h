@@ -32,11 +32,9 @@ class FeedPool {
   const Feed* find_live_feed(ChannelId channel) const;
   /// Creates the feed if necessary. `has_cursor` says that the caller resumes, so it needs old bundles too.
   Feed& get_live_feed(const ChannelEntry& channel, bool has_cursor);
-  /// Returns a replay feed whose range contains `index`, or null at max_replay_count.
-  Feed* get_replay_feed(const ChannelEntry& channel, BundleIndex index);
-  /// Like get_replay_feed for a live salvage. Many channels need one at once, so each has an allowance beyond
-  /// max_replay_count.
-  Feed* get_salvage_feed(const ChannelEntry& channel, BundleIndex index);
+  /// Returns a replay feed whose range contains `index`, or null at max_replay_count. With
+  /// `needs_references`, it includes them.
+  Feed* get_replay_feed(const ChannelEntry& channel, BundleIndex index, bool needs_references);
   /// Returns a replay feed for an `index` that the live feed has not reached yet. Null at half of
   /// max_replay_count, because the caller can wait for the live feed instead.
   Feed* get_lookahead_feed(const ChannelEntry& channel, BundleIndex index);
@@ -68,18 +66,14 @@ class FeedPool {
     /// The open subscription, if `link` is set.
     LinkId link = LinkId::none;
     uint64_t serial = 0;
+    /// ChannelEntry::get_generation_term() when the last subscription was opened.
+    Term generation_term{};
     uint32_t reported_viewer_count = 0;
     // Observed times.
     Instant next_audience_report_time;
-    /// When the open subscription received OutputCaughtUp.
-    std::optional<Instant> catch_up_time;
     std::optional<Instant> relay_accept_deadline;
     Instant next_relay_check_time;
     Instant last_use_time;
-    /// When the feed last had no started successor.
-    Instant replacement_time;
-    /// When the feed last had no started successor, or a reachable merger.
-    Instant reachable_time;
     /// Until then the feed may be behind, because this edge was paused or cut off from the channel.
     Instant stale_end_time;
     /// Until then viewers may return for the bundles that the feed has missed. In real time, so that it
@@ -93,9 +87,10 @@ class FeedPool {
     return std::ranges::subrange(routes_.lower_bound({channel, 0}),
                                  routes_.upper_bound({channel, UINT64_MAX}));
   }
-  Feed& add_feed(const ChannelEntry& channel, std::optional<BundleRange> range);
+  Feed& add_feed(const ChannelEntry& channel, std::optional<BundleRange> range,
+                 const std::function<void(Feed&)>& prepare_feed = {});
   Feed* find_or_add_replay_feed(const ChannelEntry& channel, BundleIndex index, BundleIndex first_index,
-                                size_t max_feed_count);
+                                size_t max_feed_count, bool needs_references);
   Route* find_live_route(ChannelId channel) const;
   Route* find_route(const Link& link, const StreamKey& stream) const;
 
@@ -109,6 +104,9 @@ class FeedPool {
   Link& dial_relay(const NodeEntry& relay);
   void open_subscription(Route& route, Link& link);
   void close_subscription(Route& route);
+  /// Returns false if the subscription's log is of another generation than the feed's bundles, or outdated.
+  bool accept_generation(Route& route, const SubscribeAccepted& accepted);
+  void replace_feeds(const SubscribeAccepted& accepted);
   void handle_close(Route& route, const Error& error);
   void handle_leader(ChannelId channel, Link& link);
   void handle_leader_loss(ChannelId channel);
@@ -117,9 +115,9 @@ class FeedPool {
   void discard_feed_if_stale(Route& route);
   void report_audience(Route& route);
   void maintain_relay(Route& route);
-  FeedStatus compute_status(Route& route);
-  /// Whether the feed of a replaced incarnation has all that a running merger can serve.
-  bool is_exhausted(const Route& route) const;
+  /// The directory has a takeover that is later than the feed's subscription.
+  bool has_missed_takeover(const Route& route) const;
+  FeedStatus compute_status(const Route& route) const;
   void evaluate_outage(const Feed& feed, FeedStatus& status) const;
 
   Runtime& runtime_;

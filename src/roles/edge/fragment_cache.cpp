@@ -57,7 +57,7 @@ SharedFramesPointer FragmentCache::collect_frames(size_t output_index, BundleRan
     Entry& entry = entries_[index - first_index_];
     if (entry.video.empty()) convert_video(read_bundle(index, output_index), false, entry);
     if (entry.outputs[output_index].prefix.empty()) convert_audio(index, output_index, entry);
-    append_messages(*frames, entry, output_index, announced_format);
+    append_messages(*frames, entry, output_index, index, announced_format);
   }
   return frames;
 }
@@ -69,19 +69,31 @@ SharedFramesPointer FragmentCache::collect_first_frames(size_t output_index, Bun
   if (entry == nullptr) {
     entry = std::make_unique<Entry>();
     entry->outputs.resize(entries_.back().outputs.size());
-    convert_video(rendition_ == audio_only_rendition
-                      ? read_bundle(index, output_index)
-                      : bundles_.make_first_bundle(output_index, index, rendition_),
-                  true, *entry);
+    convert_video(read_edited_bundle(index, output_index, {BundleEdit::Video::with_references}), true,
+                  *entry);
   }
   if (entry->outputs[output_index].prefix.empty()) convert_audio(index, output_index, *entry);
   auto frames = std::make_shared<SharedFrames>();
-  append_messages(*frames, *entry, output_index, announced_format);
+  append_messages(*frames, *entry, output_index, index, announced_format);
+  return frames;
+}
+
+SharedFramesPointer FragmentCache::convert_edited_bundle(size_t output_index, BundleIndex index,
+                                                         const BundleEdit& edit) {
+  Entry entry;
+  entry.outputs.resize(output_index + 1);
+  convert_video(read_edited_bundle(index, output_index, edit), true, entry);
+  convert_audio(index, output_index, entry, edit);
+  auto frames = std::make_shared<SharedFrames>();
+  AnnouncedFormat unknown_format;
+  append_messages(*frames, entry, output_index, index, unknown_format);
   return frames;
 }
 
 void FragmentCache::append_messages(SharedFrames& frames, const Entry& entry, size_t output_index,
-                                    AnnouncedFormat& announced_format) {
+                                    BundleIndex index, AnnouncedFormat& announced_format) {
+  if (const std::vector<LostRange>& losses = bundles_.get_entry(index).losses; !losses.empty())
+    frames.append(web_socket::encode_message(UnitsLost{losses}));
   const Output& output = entry.outputs[output_index];
   for (const Bytes* message : {&entry.filler_header, &entry.filler, &entry.video_header}) {
     if (!message->empty()) frames.append(*message);
@@ -99,6 +111,12 @@ Bundle FragmentCache::read_bundle(BundleIndex index, size_t output_index) const 
   Bundle bundle{.index = index, .video = decode<BundleVideo>(source.get_video(rendition))};
   if (bundle.video.frames.empty()) bundle.audio = decode<BundleAudio>(source.get_audio(output_index));
   return bundle;
+}
+
+Bundle FragmentCache::read_edited_bundle(BundleIndex index, size_t output_index,
+                                         const BundleEdit& edit) const {
+  return rendition_ == audio_only_rendition ? read_bundle(index, output_index)
+                                            : bundles_.edit_bundle(output_index, index, rendition_, edit);
 }
 
 void FragmentCache::evict_bundles() {
@@ -148,9 +166,10 @@ void FragmentCache::convert_video(Bundle bundle, bool is_first, Entry& entry) co
   }
 }
 
-void FragmentCache::convert_audio(BundleIndex index, size_t output_index, Entry& entry) const {
+void FragmentCache::convert_audio(BundleIndex index, size_t output_index, Entry& entry,
+                                  const BundleEdit& edit) const {
   Output& output = entry.outputs[output_index];
-  auto audio = decode<BundleAudio>(bundles_.get_entry(index).get_audio(output_index));
+  BundleAudio audio = bundles_.edit_bundle(output_index, index, audio_only_rendition, edit).audio;
   const bool is_compact = rendition_ != best_rendition;
   if (format_ == MediaFormat::h264_aac) {
     output.format = convert_to_fragments(audio);

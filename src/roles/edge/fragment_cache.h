@@ -22,9 +22,11 @@ class FragmentCache {
   /// Returns the output's messages for the released `range`, and updates `announced_format`.
   SharedFramesPointer collect_frames(size_t output_index, BundleRange range,
                                      AnnouncedFormat& announced_format);
-  /// Like collect_frames, for BundleCache::make_first_bundle.
+  /// Like collect_frames, with the frames since the rendition's keyframe as decode-only.
   SharedFramesPointer collect_first_frames(size_t output_index, BundleIndex index,
                                            AnnouncedFormat& announced_format);
+  /// Converts the edited bundle, without keeping the result. The messages include the audio header.
+  SharedFramesPointer convert_edited_bundle(size_t output_index, BundleIndex index, const BundleEdit& edit);
   /// Drops the entries whose bundles the BundleCache has evicted.
   void evict_bundles();
 
@@ -47,14 +49,16 @@ class FragmentCache {
 
   /// Decodes the audio only if the bundle has no frame.
   Bundle read_bundle(BundleIndex index, size_t output_index) const;
+  Bundle read_edited_bundle(BundleIndex index, size_t output_index, const BundleEdit& edit) const;
   void add_entries(size_t output_index, BundleIndex end);
   /// Appends the entry of the next bundle, whose audio the output must have.
   void add_entry(size_t output_index);
   /// Only a viewer's first bundle of audio alone needs the header of its black frames.
   void convert_video(Bundle bundle, bool is_first, Entry& entry) const;
-  void append_messages(SharedFrames& frames, const Entry& entry, size_t output_index,
+  void append_messages(SharedFrames& frames, const Entry& entry, size_t output_index, BundleIndex index,
                        AnnouncedFormat& announced_format);
-  void convert_audio(BundleIndex index, size_t output_index, Entry& entry) const;
+  /// `entry` must have its video.
+  void convert_audio(BundleIndex index, size_t output_index, Entry& entry, const BundleEdit& edit = {}) const;
   const Bytes& get_audio_header(size_t output_index, const AacFormat& format);
 
   const BundleCache& bundles_;

@@ -30,6 +30,7 @@ class RelayServer::Subscriber final : public FeedReader {
   void handle_feed_change() override {
     if (feed_.get_error() || feed_.get_status().is_cut_off || feed_.get_status().may_be_cut_off)
       return close("the relay has no source");
+    if (feed_.is_replaced()) return close("a takeover has replaced the relay's generation");
     const BundleCache* cache = feed_.get_cache();
     if (cache == nullptr) return;
     if (next_audio_.empty()) {
@@ -52,11 +53,7 @@ class RelayServer::Subscriber final : public FeedReader {
     if (next_video_ < cache->get_video_end()) {
       retry_timer_->start_at(server_.runtime_.now() + blocked_retry_interval);
     } else if (feed_.is_ended()) {
-      link_.send(OutputEnded{.stream = subscription_.stream,
-                             .is_interrupted = feed_.is_interrupted(),
-                             .has_salvage = feed_.has_salvage(),
-                             .is_truncated = feed_.is_truncated(),
-                             .unverified_end = feed_.get_unverified_end()});
+      link_.send(OutputEnded{.stream = subscription_.stream});
       destroy_stream();
     }
   }
@@ -90,15 +87,13 @@ class RelayServer::Subscriber final : public FeedReader {
         accepted.backlog_end = std::max(accepted.backlog_end, *join_point + 1);
     }
     accepted.playout_delay = cache.get_schedule().get_playout_delay();
+    accepted.cuts = feed_.get_generations().get_cuts();
     link_.send(accepted);
   }
 
   void send_video(const BundleCache& cache, BundleIndex index) {
-    const BundleCache::Entry& entry = cache.get_entry(index);
-    EncodedVideoPart part{.stream = subscription_.stream,
-                          .index = index,
-                          .is_join_point = entry.is_join_point,
-                          .body = {entry.get_video(all_renditions)}};
+    EncodedVideoPart part = cache.make_video_part(index);
+    part.stream = subscription_.stream;
     if (cache.get_schedule().has_delay())
       part.arrival = make_sent_arrival(server_.feeds_.get_clocks(), cache.get_schedule().get_arrival(index));
     link_.send(part);

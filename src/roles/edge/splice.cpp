@@ -2,107 +2,92 @@
 
 #include <algorithm>
 
-#include "protocol/stored/directory_entries.h"
-
 namespace tracksplit {
 namespace {
 
-/// A caption can follow its audio in a bundle that is this much later.
-constexpr Duration max_caption_lag = max_output_delay;
-
 /// Returns the timestamp that increases from each bundle to the next, unless it has only captions.
-std::optional<SourceTime> find_bundle_time(const Bundle& bundle) {
-  if (!bundle.video.frames.empty()) return bundle.video.frames.back().unit.timestamp;
-  if (!bundle.audio.packets.empty()) return bundle.audio.packets.front().unit.timestamp;
+std::optional<SourceTime> find_bundle_time(const BundleCache::Entry& entry, const BundleAudio& audio) {
+  if (entry.frame_timestamp) return entry.frame_timestamp;
+  if (!audio.packets.empty()) return audio.packets.front().unit.timestamp;
   return std::nullopt;
 }
 
-bool has_shown_unit_until(const std::vector<OutputUnit>& units, std::optional<SourceTime> limit) {
-  return std::ranges::any_of(units, [&](const OutputUnit& output) {
-    return !output.unit.has_flag(unit_flags::decode_only) && output.unit.timestamp <= limit;
-  });
-}
-
-/// Removes the units up to `limit`, and clears it if a later one remains. Returns true if it removed any.
-bool trim_units(std::vector<OutputUnit>& units, std::optional<SourceTime>& limit) {
-  const size_t removed_count =
-      std::erase_if(units, [&](const OutputUnit& output) { return output.unit.timestamp <= limit; });
-  if (!units.empty()) limit.reset();
-  return removed_count != 0;
+/// Counts the units up to `limit`, and clears it if a later one follows.
+size_t count_repeated_units(const std::vector<OutputUnit>& units, std::optional<SourceTime>& limit) {
+  const auto first_new =
+      std::ranges::find_if(units, [&](const OutputUnit& output) { return output.unit.timestamp > limit; });
+  if (first_new != units.end()) limit.reset();
+  return first_new - units.begin();
 }
 
 }  // namespace
 
-bool repeats_media(const Bundle& bundle, const TrackTimestamps& last_timestamps) {
-  return has_shown_unit_until(bundle.video.frames, last_timestamps.frame) ||
-         has_shown_unit_until(bundle.audio.packets, last_timestamps.packet);
+Splice::Splice(const TrackTimestamps& last_timestamps, Decoder decoder)
+    : limits_(last_timestamps), decoder_(decoder) {
+  // The viewer has passed the bundle of every older caption, even if it does not know that caption.
+  if (const auto time = std::max(limits_.frame, limits_.packet))
+    limits_.caption = std::max(limits_.caption, std::optional(*time - max_caption_lag - max_skew));
 }
 
-Splice::Splice(const TrackTimestamps& last_timestamps, Precision precision)
-    : limits_(last_timestamps), precision_(precision) {}
-
-Splice::Action Splice::add_bundle(Bundle& bundle, bool is_join_point) {
-  if (state_ == State::finished) return Action::send_shared;
-  if (precision_ == Precision::join_point) {
-    if (!is_safe_join_point(bundle) || !is_join_point) return Action::skip;
-    state_ = State::finished;
-    return Action::send_shared;
+BundleEdit Splice::add_bundle(const BundleCache& cache, size_t output_index, BundleIndex index) {
+  const BundleCache::Entry& entry = cache.get_entry(index);
+  const auto audio = decode<BundleAudio>(entry.get_audio(output_index));
+  const BundleEdit edit{.video = edit_video(cache, index),
+                        .removed_packet_count = count_repeated_units(audio.packets, limits_.packet),
+                        .removed_caption_count = count_repeated_units(audio.captions, limits_.caption)};
+  // A track without further units is passed once no later bundle can have one up to its limit.
+  if (const std::optional<SourceTime> time = find_bundle_time(entry, audio)) {
+    if (*time - max_skew > limits_.frame) limits_.frame.reset();
+    if (*time - max_skew > limits_.packet) limits_.packet.reset();
+    if (*time - max_caption_lag > limits_.caption) limits_.caption.reset();
   }
-
-  const std::optional<SourceTime> time = find_bundle_time(bundle);
-  // After a join point without video, the next frame needs no earlier one.
-  if (is_join_point && bundle.video.frames.empty()) video_state_ = VideoState::decodable;
-  bool is_changed = trim_video(bundle.video);
-  is_changed |= trim_units(bundle.audio.packets, limits_.packet);
-  is_changed |= trim_units(bundle.audio.captions, limits_.caption);
-  if (time) clear_passed_timestamps(*time);
-
-  const bool is_empty = !find_bundle_time(bundle) && bundle.audio.captions.empty();
-  if (is_empty && state_ == State::seeking) return Action::skip;
-  const bool is_joined = video_state_ == VideoState::decodable && limits_ == TrackTimestamps{};
-  state_ = is_joined ? State::finished : State::trimming;
-  return is_changed ? Action::send_changed : Action::send_shared;
+  return edit;
 }
 
-bool Splice::is_safe_join_point(const Bundle& bundle) {
-  const std::vector<OutputUnit>& captions = bundle.audio.captions;
-  const bool repeats_caption = has_shown_unit_until(captions, limits_.caption);
-  if (!captions.empty() && captions.back().unit.timestamp > limits_.caption) limits_.caption.reset();
-  const std::optional<SourceTime> time = find_bundle_time(bundle);
-  return !repeats_caption && time && *time - max_skew > std::max(limits_.frame, limits_.packet) &&
-         *time - max_caption_lag > limits_.caption;
-}
-
-bool Splice::trim_video(BundleVideo& video) {
-  if (video.frames.empty()) return false;
-  const bool is_new = video.frames.back().unit.timestamp > limits_.frame;
-  if (is_new && video_state_ == VideoState::decodable) {
-    limits_.frame.reset();
+bool Splice::skip_bundle(const BundleCache& cache, size_t output_index, BundleIndex index) {
+  const BundleCache::Entry& entry = cache.get_entry(index);
+  const auto is_missed = [this](const LostRange& range) {
+    return range.end_timestamp > (range.source == Source::video ? limits_.frame : limits_.packet);
+  };
+  Splice next = *this;
+  const BundleEdit edit = next.add_bundle(cache, output_index, index);
+  const auto audio = decode<BundleAudio>(entry.get_audio(output_index));
+  if ((entry.frame_timestamp && edit.video != BundleEdit::Video::removed) ||
+      edit.removed_packet_count < audio.packets.size() ||
+      edit.removed_caption_count < audio.captions.size() || std::ranges::any_of(entry.losses, is_missed))
     return false;
-  }
-  if (video.is_independent()) {
-    references_.clear();
-    video_state_ = VideoState::collecting_references;
-  }
-  if (video_state_ != VideoState::collecting_references) {
-    video.frames.clear();
-    return true;
-  }
-  if (!is_new) {
-    video.frames.back().unit.flags |= unit_flags::decode_only;
-    std::ranges::move(std::exchange(video.frames, {}), std::back_inserter(references_));
-    return true;
-  }
-  video_state_ = VideoState::decodable;
-  limits_.frame.reset();
-  video.frames.insert(video.frames.begin(), references_.begin(), references_.end());
-  return !std::exchange(references_, {}).empty();
+  *this = next;
+  return true;
 }
 
-void Splice::clear_passed_timestamps(SourceTime time) {
-  if (time - max_skew > limits_.frame) limits_.frame.reset();
-  if (time - max_skew > limits_.packet) limits_.packet.reset();
-  if (time - max_caption_lag > limits_.caption) limits_.caption.reset();
+BundleEdit::Video Splice::edit_video(const BundleCache& cache, BundleIndex index) {
+  const BundleCache::Entry& entry = cache.get_entry(index);
+  if (!entry.frame_timestamp) {
+    // After a join point without video, the next frame needs no earlier one.
+    if (entry.is_join_point) decoder_ = Decoder::has_references;
+    return BundleEdit::Video::unchanged;
+  }
+  if (entry.frame_timestamp <= limits_.frame) {
+    decoder_ = Decoder::needs_references;
+    return BundleEdit::Video::removed;
+  }
+  const bool is_decodable = !needs_references() || entry.keyframes.all();
+  if (!is_decodable && !cache.find_keyframe(best_rendition, {cache.get_first_index(), index + 1}))
+    return BundleEdit::Video::removed;
+  decoder_ = Decoder::has_references;
+  limits_.frame.reset();
+  return is_decodable ? BundleEdit::Video::unchanged : BundleEdit::Video::with_references;
+}
+
+TrackTimestamps find_last_timestamps(const BundleCache& cache, size_t output_index, BundleIndex end) {
+  TrackTimestamps result;
+  for (end = std::min(end, cache.get_received_end(output_index)); end > cache.get_first_index(); --end) {
+    const BundleCache::Entry& entry = cache.get_entry(end - 1);
+    result.add_units(decode<BundleAudio>(entry.get_audio(output_index)), {});
+    result.frame = std::max(result.frame, entry.frame_timestamp);
+    if (result.frame && result.packet && result.caption) break;
+  }
+  return result;
 }
 
 }  // namespace tracksplit

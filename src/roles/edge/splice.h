@@ -1,62 +1,43 @@
 #pragma once
 
 #include "protocol/client/client_messages.h"
+#include "protocol/stored/directory_entries.h"
+#include "roles/edge/bundle_cache.h"
 
 namespace tracksplit {
 
 /// Joins a viewer to an output that covers source time which the viewer has already received from another
-/// one. It takes that output's consecutive bundles, from a join point on, and performs no I/O.
+/// generation. The viewer gets exactly the units after its last timestamps, and its first frame has the
+/// frames since the keyframe before it as decode-only. It only chooses each bundle's BundleEdit, so viewers
+/// with equal edits share the result.
 class Splice {
  public:
-  enum class Precision : uint8_t {
-    /// The viewer gets exactly the units after its last timestamps. Its first frame has the frames since the
-    /// keyframe before it as decode-only.
-    unit,
-    /// The viewer gets unchanged bundles, from the first join point that can repeat nothing. For timestamps
-    /// that are only an upper bound, or bundles that have to stay the same for all viewers.
-    join_point,
-  };
-  enum class Action : uint8_t {
-    /// The viewer starts after this bundle. No other action precedes it.
-    skip,
-    /// The viewer gets the bundle as add_bundle has changed it, even if it is empty.
-    send_changed,
-    /// The viewer gets the bundle that all viewers share.
-    send_shared,
-  };
+  enum class Decoder : uint8_t { needs_references, has_references };
 
-  Splice(const TrackTimestamps& last_timestamps, Precision precision);
+  explicit Splice(const TrackTimestamps& last_timestamps, Decoder decoder = Decoder::needs_references);
 
-  Action add_bundle(Bundle& bundle, bool is_join_point);
-  /// Every further action would be send_shared.
-  bool is_finished() const { return state_ == State::finished; }
+  /// These take the output's consecutive bundles, each once.
+  BundleEdit add_bundle(const BundleCache& cache, size_t output_index, BundleIndex index);
+  /// Takes the bundle only if it has nothing for the viewer, and then returns true.
+  bool skip_bundle(const BundleCache& cache, size_t output_index, BundleIndex index);
+
+  /// Frames are dropped unless the cache has their keyframe.
+  bool needs_references() const { return decoder_ == Decoder::needs_references; }
+  /// No further bundle would be changed.
+  bool is_finished() const { return !needs_references() && limits_ == TrackTimestamps{}; }
 
  private:
-  enum class State : uint8_t {
-    /// The viewer has been sent nothing.
-    seeking,
-    /// Some track may still repeat units.
-    trimming,
-    finished,
-  };
-  enum class VideoState : uint8_t { awaiting_keyframe, collecting_references, decodable };
-
-  bool is_safe_join_point(const Bundle& bundle);
-  /// Returns true if it has changed `video`.
-  bool trim_video(BundleVideo& video);
-  /// Forgets the timestamps that no unit after a bundle at `time` can repeat.
-  void clear_passed_timestamps(SourceTime time);
+  BundleEdit::Video edit_video(const BundleCache& cache, BundleIndex index);
 
   /// Each is cleared once its track has passed it.
   TrackTimestamps limits_;
-  Precision precision_;
-  State state_ = State::seeking;
-  VideoState video_state_ = VideoState::awaiting_keyframe;
-  /// The frames since the last keyframe, as decode-only.
-  std::vector<OutputUnit> references_;
+  Decoder decoder_;
 };
 
-/// Returns true if a viewer at `last_timestamps` would be shown a frame or a packet of `bundle` out of order.
-bool repeats_media(const Bundle& bundle, const TrackTimestamps& last_timestamps);
+/// A caption can follow its audio in a bundle that is this much later.
+inline constexpr Duration max_caption_lag = max_output_delay;
+
+/// Returns the timestamps of a viewer that has read the output's cached bundles before `end`.
+TrackTimestamps find_last_timestamps(const BundleCache& cache, size_t output_index, BundleIndex end);
 
 }  // namespace tracksplit

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/core/load_level.h"
-#include "protocol/peer/live_salvage.h"
 
 namespace tracksplit {
 namespace {
@@ -19,14 +18,8 @@ constexpr Duration retry_spacing = 4ms;
 /// All edges together send about this many viewers per window to a channel's first edge.
 constexpr size_t max_gathered_count = 400;
 constexpr Duration gathering_window = 1s;
-/// Above every bundle and salvage index, and low enough that no range from a cursor overflows.
-constexpr BundleIndex max_cursor_index = 2 * first_salvage_bundle;
-
-bool is_valid_cursor_index(BundleIndex index) {
-  const bool is_in_salvage_tail =
-      index >= SalvageTailId::first_bundle && index <= 2 * SalvageTailId::first_bundle;
-  return index <= max_cursor_index || is_in_salvage_tail;
-}
+/// Above every bundle index, and low enough that no range from a cursor overflows.
+constexpr BundleIndex max_cursor_index = BundleIndex{1} << 48U;
 
 }  // namespace
 
@@ -42,10 +35,10 @@ ViewerAdmission::ViewerAdmission(Runtime& runtime, const FeedPool& feeds, EdgeTo
 
 std::optional<Error> ViewerAdmission::admit_viewer(const WatchRequest& request, ChannelId channel,
                                                    ViewerProtocol protocol, bool is_internal) {
-  if (request.cursor && !is_valid_cursor_index(request.cursor->next_bundle)) {
+  if (request.cursor && request.cursor->next_bundle >= max_cursor_index) {
     return Error{.code = ErrorCode::invalid_request,
-                 .message = fmt::format("the cursor's next_bundle={} exceeds {}", request.cursor->next_bundle,
-                                        max_cursor_index)};
+                 .message = fmt::format("the cursor's next_bundle={} is not below {}",
+                                        request.cursor->next_bundle, max_cursor_index)};
   }
   if (is_draining_) return make_redirect(protocol, "this edge is draining");
   // The packager serves HLS viewers that are already watching, and max_hls_stream_count bounds it.

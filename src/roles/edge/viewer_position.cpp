@@ -16,14 +16,47 @@ constexpr Duration replay_start_timeout = default_timing.close_timeout;
 
 }  // namespace
 
-void ViewerPosition::start_incarnation(ChannelId channel, std::optional<BundleIndex> first_bundle) {
+void ViewerPosition::start_reading(ChannelId channel, std::optional<BundleIndex> first_bundle) {
   channel_ = channel;
   next_bundle_ = first_bundle;
-  if (is_streaming()) state_ = State::restarting;
-  attach_to_feed(context_.feeds.get_live_feed(*find_channel(), first_bundle.has_value()));
+  if (request_.cursor) {
+    generation_ = request_.cursor->incarnation;
+  } else {
+    request_.last_timestamps = {};
+  }
+  attach_to_live_feed();
+}
+
+void ViewerPosition::start_generation(ChannelId generation, BundleIndex first_bundle,
+                                      const TrackTimestamps& last_timestamps) {
+  state_ = State::seeking;
+  generation_ = generation;
+  next_bundle_ = first_bundle;
+  request_.last_timestamps = last_timestamps;
+  get_encoder().start_splice(Splice(last_timestamps));
+  attach_to_feed(*feed_);
+}
+
+std::optional<Error> ViewerPosition::attach_to_live_feed() {
+  const ChannelEntry* channel = context_.directory.find_channel(channel_);
+  if (channel == nullptr)
+    return context_.admission.make_redirect(writer_.get_protocol(), "the incarnation has left the directory");
+  attach_to_feed(context_.feeds.get_live_feed(*channel, next_bundle_.has_value()));
+  return std::nullopt;
+}
+
+void ViewerPosition::record_timestamps() {
+  if (!is_streaming() || *next_bundle_ <= first_sent_bundle_) return;
+  const TrackTimestamps& sent = feed_->get_last_timestamps(output_index_, *next_bundle_);
+  auto& [frame, packet, caption] = request_.last_timestamps;
+  frame = std::max(frame, sent.frame);
+  packet = std::max(packet, sent.packet);
+  caption = std::max(caption, sent.caption);
 }
 
 void ViewerPosition::attach_to_feed(Feed& feed) {
+  record_timestamps();
+  first_sent_bundle_ = next_bundle_.value_or(0);
   feed_ = &feed;
   writer_.clear_blocked();
   attach_time_ = context_.runtime.get_observed_time();
@@ -37,11 +70,13 @@ void ViewerPosition::detach_from_feed() {
 
 std::optional<ReadResult> ViewerPosition::select_next_feed() {
   if (!next_bundle_) return std::nullopt;
-  const bool has_left_live_feed = !feed_->get_range() && !can_read_live(*feed_, *next_bundle_);
+  const bool has_left_live_feed = !feed_->get_range() && !can_read_live(*feed_, *next_bundle_, false);
   if (has_left_live_feed && is_streaming() && writer_.is_blocked() && !request_.pin_incarnation &&
       get_feed_age() >= catch_up_timeout)
     return make_too_slow_error();
-  auto selection = select_feed(context_, *feed_, channel_, *next_bundle_, writer_.get_protocol());
+  const Splice* splice = get_encoder().get_splice();
+  auto selection = select_feed(context_, *feed_, channel_, *next_bundle_,
+                               splice != nullptr && splice->needs_references(), writer_.get_protocol());
   if (auto* error = std::get_if<Error>(&selection)) return std::move(*error);
   Feed* feed = std::get<Feed*>(selection);
   if (feed == nullptr) return std::nullopt;
@@ -56,7 +91,7 @@ std::optional<size_t> ViewerPosition::find_output_index() const {
   return found == languages.end() ? std::nullopt : std::optional<size_t>(found - languages.begin());
 }
 
-std::optional<Error> ViewerPosition::try_accept(ChannelId incarnation, bool is_hedging) {
+std::optional<Error> ViewerPosition::try_accept(bool is_hedging) {
   const std::vector<std::string>& languages = feed_->get_languages();
   if (request_.language.empty()) request_.language = languages.front();
   const std::optional<size_t> output_index = find_output_index();
@@ -73,20 +108,27 @@ std::optional<Error> ViewerPosition::try_accept(ChannelId incarnation, bool is_h
   if (is_hedging && feed_->get_range() && next_bundle_ >= cache.get_video_end() && !feed_->is_ended() &&
       get_feed_age() < replay_start_timeout)
     return std::nullopt;
-  if (!next_bundle_) next_bundle_ = writer_.choose_first_bundle(cache, output_index_);
-  // Without a join point, the viewer waits for the next one, unless the stream has ended.
-  if (!next_bundle_ && feed_->is_ended()) next_bundle_ = cache.get_video_end();
+  if (!next_bundle_) choose_first_bundle();
   if (!next_bundle_) return std::nullopt;
-  state_ = State::streaming;
+  // Under a delay, the playlist of an earlier generation may still be playing.
+  const Generations& generations = feed_->get_generations();
+  if (generation_ == ChannelId::none)
+    generation_ = writer_.is_internal() ? generations.find_origin(*next_bundle_) : generations.get_latest();
   attach_to_feed(*feed_);
-  restart_stream({incarnation, *next_bundle_});
+  state_ = State::streaming;
+  feed_->attach_to_output(reader_, output_index_);
+  writer_.start_stream(*feed_, {generation_, *next_bundle_}, request_.language);
   return std::nullopt;
 }
 
-void ViewerPosition::restart_stream(const Cursor& cursor) {
-  stream_incarnation_ = cursor.incarnation;
-  next_bundle_ = cursor.next_bundle;
-  writer_.start_stream(*feed_, cursor, request_.language);
+void ViewerPosition::choose_first_bundle() {
+  const BundleCache& cache = *feed_->get_cache();
+  next_bundle_ = writer_.choose_first_bundle(cache, output_index_);
+  // Without a join point, the viewer waits for the next one, unless the stream has ended.
+  if (!next_bundle_ && feed_->is_ended()) next_bundle_ = cache.get_video_end();
+  // Only the packager names a generation without a bundle.
+  if (next_bundle_ && generation_ != ChannelId::none)
+    next_bundle_ = std::min(*next_bundle_, get_generation_end() - 1);
 }
 
 bool ViewerPosition::send_bundles() {
@@ -95,7 +137,11 @@ bool ViewerPosition::send_bundles() {
 }
 
 bool ViewerPosition::has_all_bundles() const {
-  return feed_->get_cache() == nullptr || next_bundle_ >= feed_->get_cache()->get_received_end(output_index_);
+  const BundleCache* cache = feed_->get_cache();
+  if (cache == nullptr) return true;
+  const size_t output_index = is_streaming() ? output_index_ : find_output_index().value_or(0);
+  return next_bundle_ ? *next_bundle_ >= cache->get_received_end(output_index)
+                      : !cache->find_join_point(output_index);
 }
 
 Error ViewerPosition::make_too_slow_error() const {

@@ -10,35 +10,41 @@ namespace tracksplit {
 struct AwaitFeed {};
 /// The viewer has moved to another feed or bundle, which is read at once.
 struct ReadAgain {};
+/// Like AwaitFeed, for a viewer that has just been sent the latest bundle, and needs nothing of its own.
+struct JoinGroup {};
 /// Ends one pass over a viewer's feed. With an Error or WatchEnded, the session sends that and closes. A step
 /// that returns no result lets the next step run.
-using ReadResult = std::variant<AwaitFeed, ReadAgain, Error, WatchEnded>;
+using ReadResult = std::variant<AwaitFeed, ReadAgain, JoinGroup, Error, WatchEnded>;
 
-/// Where one viewer reads: an incarnation, an output, the next bundle, and the feed that has that bundle.
+/// Where one viewer reads: a channel, a generation, an output, the next bundle, and the feed that has that
+/// bundle.
 class ViewerPosition {
  public:
   enum class State : uint8_t {
     /// The viewer has not been sent WatchAccepted yet.
     starting,
     streaming,
-    /// It has been accepted before, but not in the current incarnation.
-    restarting,
+    /// It has left a generation, and looks for its first bundle in the next one.
+    seeking,
   };
 
   /// The feeds notify `reader`. The arguments must outlive the position.
   ViewerPosition(ViewerContext& context, WatchRequest& request, ViewerWriter& writer, FeedReader& reader)
       : context_(context), request_(request), writer_(writer), reader_(reader) {}
 
-  /// Without `first_bundle`, the viewer starts at a join point.
-  void start_incarnation(ChannelId channel, std::optional<BundleIndex> first_bundle);
-  void attach_to_feed(Feed& feed);
+  /// Without `first_bundle`, the viewer starts at a join point. `channel` must be in the directory.
+  void start_reading(ChannelId channel, std::optional<BundleIndex> first_bundle);
+  /// Leaves the stream, to be spliced to `generation` after `last_timestamps`, from `first_bundle` on.
+  void start_generation(ChannelId generation, BundleIndex first_bundle,
+                        const TrackTimestamps& last_timestamps);
+  std::optional<Error> attach_to_live_feed();
   void detach_from_feed();
   /// Moves to the live or a replay feed if that has the next bundle. Requires a cache.
   std::optional<ReadResult> select_next_feed();
-  /// Sends WatchAccepted for `incarnation` once the first bundle is known. Requires a cache.
-  std::optional<Error> try_accept(ChannelId incarnation, bool is_hedging);
-  /// Sends WatchAccepted for a `cursor` that continues the stream.
-  void restart_stream(const Cursor& cursor);
+  /// Sends WatchAccepted once the first bundle is known. Requires a cache.
+  std::optional<Error> try_accept(bool is_hedging);
+  /// Adds the bundles that the viewer has been sent from its feed to get_last_timestamps.
+  void record_timestamps();
   /// Returns whether it sent any. Requires State::streaming.
   bool send_bundles();
   void set_next_bundle(BundleIndex index) { next_bundle_ = index; }
@@ -46,12 +52,14 @@ class ViewerPosition {
   ViewerContext& get_context() const { return context_; }
   const WatchRequest& get_request() const { return request_; }
   ViewerWriter& get_writer() const { return writer_; }
+  BundleEncoder& get_encoder() const { return writer_.get_encoder(); }
   State get_state() const { return state_; }
   bool is_streaming() const { return state_ == State::streaming; }
   ChannelId get_channel() const { return channel_; }
-  const ChannelEntry* find_channel() const { return context_.directory.find_channel(channel_); }
-  /// Of the latest WatchAccepted.
-  ChannelId get_stream_incarnation() const { return stream_incarnation_; }
+  /// To which the next bundle belongs. None until the viewer is accepted, unless its cursor names one.
+  ChannelId get_generation() const { return generation_; }
+  /// As of the last record_timestamps or change of the feed.
+  const TrackTimestamps& get_last_timestamps() const { return request_.last_timestamps; }
   Feed& get_feed() const { return *feed_; }
   /// Empty until the join point is known.
   std::optional<BundleIndex> get_next_bundle() const { return next_bundle_; }
@@ -61,6 +69,10 @@ class ViewerPosition {
   std::optional<size_t> find_output_index() const;
   /// The feed has received no bundle from the next one on.
   bool has_all_bundles() const;
+  /// The feed's log is a later generation than the viewer's, which has no bundle from this index on.
+  BundleIndex get_generation_end() const {
+    return feed_->get_generations().get_shared_end(generation_, output_index_);
+  }
   bool is_beyond_range() const { return feed_->get_range() && next_bundle_ >= feed_->get_range()->end; }
   /// The observed time since the viewer attached to its feed.
   Duration get_feed_age() const { return context_.runtime.get_observed_time() - attach_time_; }
@@ -68,6 +80,9 @@ class ViewerPosition {
   Error make_too_slow_error() const;
 
  private:
+  void attach_to_feed(Feed& feed);
+  void choose_first_bundle();
+
   ViewerContext& context_;
   WatchRequest& request_;
   ViewerWriter& writer_;
@@ -75,8 +90,10 @@ class ViewerPosition {
   Feed* feed_ = nullptr;
   std::optional<BundleIndex> next_bundle_;
   size_t output_index_ = 0;
+  /// The feed's bundles from here to the next one have been sent.
+  BundleIndex first_sent_bundle_ = 0;
   ChannelId channel_ = ChannelId::none;
-  ChannelId stream_incarnation_ = ChannelId::none;
+  ChannelId generation_ = ChannelId::none;
   Instant attach_time_;
   State state_ = State::starting;
 };

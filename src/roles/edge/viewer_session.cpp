@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "roles/edge/viewer_routing.h"
 #include "roles/edge/watch_resolution.h"
 
 namespace tracksplit {
@@ -173,86 +172,26 @@ void ViewerSession::resolve_channel() {
   if (!result) return;
   if (const auto* error = std::get_if<Error>(&*result)) return close(*error);
   const auto& target = std::get<WatchTarget>(*result);
-  if (const auto refusal = context_.admission.admit_viewer(request_, target.incarnation,
-                                                           writer_.get_protocol(), writer_.is_internal()))
+  if (const auto refusal = context_.admission.admit_viewer(request_, target.channel, writer_.get_protocol(),
+                                                           writer_.is_internal()))
     return close(*refusal);
   ++context_.counters.admitted_viewer_count;
   set_state(State::watching);
-  successors_.set_resolved_channel(target.incarnation);
-  position_.start_incarnation(target.incarnation, target.first_bundle);
+  position_.start_reading(target.channel, target.first_bundle);
   advance_state();
 }
 
 void ViewerSession::advance_state() {
-  ReadResult result = read_feed();
-  while (std::holds_alternative<ReadAgain>(result)) result = read_feed();
+  TRACKSPLIT_CHECK(state_ == State::watching && write_group_ == nullptr);
+  const ReadResult result = read_feeds(position_, switch_advisor_, can_switch_);
   if (const auto* error = std::get_if<Error>(&result)) {
     close(*error);
+  } else if (std::holds_alternative<JoinGroup>(result)) {
+    join_write_group();
   } else if (std::holds_alternative<WatchEnded>(result)) {
     writer_.send_message(WatchEnded{});
     start_closing();
   }
-}
-
-ReadResult ViewerSession::read_feed() {
-  if (auto result = salvage_.await_salvage()) return std::move(*result);
-  if (position_.get_feed().get_error()) return handle_feed_error();
-
-  const RouteVerdict route = evaluate_route(position_, can_switch_);
-  if (route.action == RouteVerdict::Action::redirect) {
-    ++context_.counters.cut_off_viewer_count;
-    return context_.admission.make_redirect(writer_.get_protocol(), route.reason);
-  }
-  const bool is_switch_advised = route.action == RouteVerdict::Action::advise_switch;
-  is_switch_advised ? switch_advisor_.repeat_advice(request_.channel) : switch_advisor_.reset_backoff();
-  // WatchAccepted would make a hedging viewer close its previous connection, although this edge has no
-  // output either.
-  if (is_switch_advised && !position_.is_streaming()) return AwaitFeed{};
-
-  if (position_.get_feed().get_cache() != nullptr) {
-    if (auto result = position_.select_next_feed()) return std::move(*result);
-    if (auto result = start_stream()) return std::move(*result);
-    if (auto result = send_bundles()) return std::move(*result);
-    if (auto result = handle_last_bundle()) return std::move(*result);
-  }
-  return successors_.handle_idle_feed(is_switch_advised, can_switch_);
-}
-
-ReadResult ViewerSession::handle_feed_error() {
-  if (auto result = successors_.handle_feed_error()) return std::move(*result);
-  const Feed& feed = position_.get_feed();
-  if (feed.get_range()) return *feed.get_error();
-  // The error of a live feed is not final for the viewer, whose cursor may still be valid at another edge.
-  return context_.admission.make_redirect(writer_.get_protocol(), feed.get_error()->message);
-}
-
-std::optional<ReadResult> ViewerSession::start_stream() {
-  if (position_.is_streaming()) return std::nullopt;
-  if (auto result = successors_.choose_start()) return result;
-  const bool is_hedging = can_switch_ && !position_.get_feed().get_status().has_only_salvage;
-  if (auto error = position_.try_accept(successors_.choose_stream_incarnation(), is_hedging))
-    return std::move(*error);
-  if (position_.is_streaming()) return std::nullopt;
-  return successors_.handle_pending_start();
-}
-
-std::optional<ReadResult> ViewerSession::send_bundles() {
-  TRACKSPLIT_CHECK(state_ == State::watching && write_group_ == nullptr);
-  const bool has_sent = position_.send_bundles();
-  if (writer_.is_blocked()) return AwaitFeed{};
-  // The session joins only after its own write, so that coalescing never delays a viewer's first bundle.
-  if (has_sent && !writer_.is_internal()) join_write_group();
-  if (write_group_ != nullptr) return AwaitFeed{};
-  if (position_.is_beyond_range()) return ReadAgain{};
-  if (!position_.has_all_bundles()) return AwaitFeed{};
-  return std::nullopt;
-}
-
-std::optional<ReadResult> ViewerSession::handle_last_bundle() {
-  writer_.announce_suspension(position_.get_feed(), position_.get_output_index());
-  if (auto result = salvage_.move_to_salvage()) return result;
-  if (!position_.get_feed().is_ended()) return std::nullopt;
-  return successors_.handle_feed_end().value_or(WatchEnded{});
 }
 
 void ViewerSession::join_write_group() {

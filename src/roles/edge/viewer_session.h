@@ -1,7 +1,7 @@
 #pragma once
 
-#include "roles/edge/salvage_follower.h"
 #include "roles/edge/switch_advisor.h"
+#include "roles/edge/viewer_reader.h"
 
 namespace tracksplit {
 
@@ -40,13 +40,6 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   void resolve_channel();
 
   void advance_state();
-  /// One pass: routing, the start of the stream, the released bundles, and what follows them.
-  ReadResult read_feed();
-  ReadResult handle_feed_error();
-  /// These require a cache.
-  std::optional<ReadResult> start_stream();
-  std::optional<ReadResult> send_bundles();
-  std::optional<ReadResult> handle_last_bundle();
   void join_write_group();
   void leave_write_group();
   void set_state(State state);
@@ -68,8 +61,6 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   std::unique_ptr<const TokenVerdict> token_verdict_;
   /// In observed time.
   Instant state_start_time_;
-  SuccessorFollower successors_{position_};
-  SalvageFollower salvage_{position_, successors_};
   SwitchAdvisor switch_advisor_{context_, writer_};
   std::unique_ptr<Timer> timer_;
 };

@@ -21,7 +21,7 @@ void ViewerWriter::start_stream(const Feed& feed, Cursor cursor, const std::stri
       .cursor = cursor, .format = feed.get_format(), .write_interval = context_.options.write_interval});
   if (origin_ == ViewerOrigin::browser) send_channel_description(feed, language);
   if (is_adaptive()) adaptive_sender_->start_stream();
-  is_feed_described_ = false;
+  generation_ = cursor.incarnation;
 }
 
 void ViewerWriter::send_channel_description(const Feed& feed, const std::string& selected_language) {
@@ -37,7 +37,7 @@ void ViewerWriter::send_channel_description(const Feed& feed, const std::string&
   send_message(description);
   if (feed.get_format() == MediaFormat::h264_aac)
     connection_.send_encoded(FragmentCache::get_default_audio_header());
-  announced_format_.reset();
+  encoder_.reset_audio_format();
 }
 
 void ViewerWriter::send_feed_description(const Feed& feed, size_t output_index) {
@@ -48,13 +48,17 @@ void ViewerWriter::send_feed_description(const Feed& feed, size_t output_index) 
   if (!delays.empty()) output_index = std::ranges::max_element(delays) - delays.begin();
   // A new feed may not have released the delayed output's first bundles yet.
   const BundleIndex min_end = delays.empty() ? 0 : cache.find_join_point(output_index).value_or(0) + 1;
-  send_message(FeedDescription{.cluster_id = context_.directory.get_cluster_id(),
-                               .languages = feed.get_languages(),
-                               .source_language = channel->source_language,
-                               .has_per_language_captions = channel->has_per_language_captions,
-                               .released_end = std::max(cache.get_released_end(output_index), min_end),
-                               .source_caption_outputs = channel->source_caption_outputs,
-                               .output_delays = delays});
+  const Generations& generations = feed.get_generations();
+  send_message(
+      FeedDescription{.cluster_id = context_.directory.get_cluster_id(),
+                      .languages = feed.get_languages(),
+                      .source_language = channel->source_language,
+                      .has_per_language_captions = channel->has_per_language_captions,
+                      .released_end = std::min(std::max(cache.get_released_end(output_index), min_end),
+                                               generations.get_min_shared_end(generation_)),
+                      .source_caption_outputs = channel->source_caption_outputs,
+                      .output_delays = delays,
+                      .first_bundle = generations.get_first_bundle(generation_)});
 }
 
 void ViewerWriter::announce_suspension(const Feed& feed, size_t output_index) {
@@ -64,17 +68,17 @@ void ViewerWriter::announce_suspension(const Feed& feed, size_t output_index) {
 }
 
 bool ViewerWriter::send_bundles(Feed& feed, size_t output_index, BundleIndex& next_bundle) {
-  const BundleIndex end = feed.get_cache()->get_released_end(output_index);
+  const BundleIndex end = std::min(feed.get_cache()->get_released_end(output_index),
+                                   feed.get_generations().get_shared_end(generation_, output_index));
   if (is_internal() && next_bundle < end) send_feed_description(feed, output_index);
   size_t sent_count = 0;
   if (adaptive_sender_ != nullptr) {
-    sent_count = adaptive_sender_->send_bundles(feed, output_index, next_bundle, announced_format_);
+    sent_count = adaptive_sender_->send_bundles(feed, output_index, next_bundle, end, encoder_);
   } else {
     for (; next_bundle < end && connection_.get_queued_size() < max_viewer_queue_size;
          ++next_bundle, ++sent_count) {
-      const SharedFramesPointer frames =
-          feed.collect_frames(get_protocol(), output_index, {next_bundle, next_bundle + 1}, announced_format_,
-                              is_internal() ? all_renditions : best_rendition);
+      const SharedFramesPointer frames = encoder_.encode_bundle(
+          feed, output_index, next_bundle, is_internal() ? all_renditions : best_rendition);
       for (const Bytes& slice : frames->slices) connection_.send_encoded(slice);
     }
   }

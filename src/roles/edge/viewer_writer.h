@@ -22,7 +22,8 @@ class ViewerWriter {
   std::optional<BundleIndex> choose_first_bundle(const BundleCache& cache, size_t output_index);
   /// Sends WatchAccepted and, to a browser, the ChannelDescription.
   void start_stream(const Feed& feed, Cursor cursor, const std::string& language);
-  /// Sends released bundles and advances `next_bundle` over them. Returns whether it sent any.
+  /// Sends the released bundles of the stream's generation, and advances `next_bundle` over them. Returns
+  /// whether it sent any.
   bool send_bundles(Feed& feed, size_t output_index, BundleIndex& next_bundle);
   /// Sends ChannelSuspension if the channel was suspended or has resumed since the previous call.
   void announce_suspension(const Feed& feed, size_t output_index);
@@ -30,9 +31,10 @@ class ViewerWriter {
 
   void clear_blocked() { is_blocked_ = false; }
   /// From entry to exit, a WriteGroup writes the bundles and heartbeats instead.
-  void handle_group_entry() { announced_format_.reset(); }
+  void handle_group_entry() { encoder_.reset_audio_format(); }
   void handle_group_exit(Instant last_send_time) { last_send_time_ = last_send_time; }
   bool can_share_writes() { return !is_adaptive() || adaptive_sender_->can_share_writes(); }
+  BundleEncoder& get_encoder() { return encoder_; }
 
   ViewerProtocol get_protocol() const {
     return origin_ == ViewerOrigin::browser ? ViewerProtocol::browser : ViewerProtocol::native;
@@ -58,7 +60,9 @@ class ViewerWriter {
   bool is_blocked_ = false;
   bool is_feed_described_ = false;
   bool is_suspended_ = false;
-  AnnouncedFormat announced_format_;
+  /// Of the latest WatchAccepted.
+  ChannelId generation_ = ChannelId::none;
+  BundleEncoder encoder_{get_protocol()};
 };
 
 }  // namespace tracksplit

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "adapters/directory/incarnations.h"
+#include "protocol/peer/packager_messages.h"
 
 namespace tracksplit {
 namespace {
@@ -20,22 +20,18 @@ std::optional<std::variant<WatchTarget, Error>> resolve_watch_request(ViewerCont
   const Directory& directory = context.directory;
   const ChannelEntry* latest = directory.find_channel_by_name(request.channel);
   const ChannelId requested = request.cursor ? request.cursor->incarnation : ChannelId::none;
-  const ChannelEntry* channel = requested == ChannelId::none ? latest : directory.find_channel(requested);
+  const ChannelEntry* channel = requested == ChannelId::none
+                                    ? latest
+                                    : find_channel_of_incarnation(directory, requested, request.channel);
   std::optional<BundleIndex> first_bundle;
   if (request.cursor && !(is_internal && request.cursor->next_bundle == latest_join_bundle))
     first_bundle = request.cursor->next_bundle;
-
-  const ChannelEntry* salvaged = channel == nullptr && first_bundle >= first_salvage_bundle
-                                     ? find_salvaged_incarnation(directory, requested)
-                                     : nullptr;
-  if (salvaged != nullptr && !salvaged->is_expired) channel = salvaged;
 
   const bool is_removed =
       channel == nullptr && requested != ChannelId::none && directory.is_channel_removed(requested);
   if (requested != ChannelId::none && !first_bundle &&
       (is_removed || (channel != nullptr && channel->name != request.channel)))
     return Error{.code = ErrorCode::unknown_channel, .message = "the channel has no such incarnation"};
-  // Even if a successor runs, nothing shows any more that the cursor was at the end.
   if (is_removed) {
     return Error{.code = ErrorCode::cursor_expired,
                  .message = fmt::format("incarnation={} has expired", to_integer(requested))};
@@ -56,7 +52,7 @@ std::optional<std::variant<WatchTarget, Error>> resolve_watch_request(ViewerCont
   if (is_stopped) channel = nullptr;
   // A starting incarnation has no output yet, and admission may still withdraw it.
   const bool is_starting =
-      channel != nullptr && channel->id != requested && channel->state == ChannelState::starting;
+      channel != nullptr && requested == ChannelId::none && channel->state == ChannelState::starting;
   if (!request.cursor && wait_time < directory_timeout && context.feeds.is_recovering_from_pause())
     return std::nullopt;
   if (channel == nullptr || is_starting) {

@@ -18,7 +18,10 @@ constexpr BundleIndex max_bundles_per_write = SharedFrames::max_slice_count / 8;
 constexpr size_t prefetch_distance = 8;
 
 bool is_healthy(const Feed& feed, size_t output_index) {
-  return !feed.get_range() && !feed.get_error() && !feed.is_ended() &&
+  const BundleCache& cache = *feed.get_cache();
+  const bool is_exhausted =
+      feed.is_replaced() && cache.get_released_end(output_index) == cache.get_received_end(output_index);
+  return !feed.get_range() && !feed.get_error() && !feed.is_ended() && !is_exhausted &&
          feed.get_suspension_reason(output_index).empty() && feed.get_status() == FeedStatus{};
 }
 

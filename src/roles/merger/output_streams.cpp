@@ -21,6 +21,20 @@ BundleIndex find_fastest_bundle(const OutputProgress& progress) {
   return std::ranges::max(progress.outputs, {}, &OutputCursor::next_bundle).next_bundle;
 }
 
+/// Returns a join point at or before `bundle`, or else the earliest bundle on the way that the log retains.
+BundleIndex find_join_point(const StoredLog& log, BundleIndex bundle) {
+  BundleIndex first_retained = bundle;
+  for (auto index = log.find_checkpoint(bundle, log.get_commit_index()); index;
+       index = log.find_checkpoint(bundle, *index - 1)) {
+    if (*index == LogIndex{}) return 0;
+    first_retained = std::min(first_retained, log.get_checkpoint(*index).next_bundle);
+    const BundleIndex join_point =
+        decode<ChannelSnapshot>(log.get_checkpoint(*index).snapshot).outputs.last_join_bundle;
+    if (join_point <= bundle) return log.find_checkpoint(join_point, *index) ? join_point : first_retained;
+  }
+  return first_retained;
+}
+
 }  // namespace
 
 OutputStreams::OutputStreams(Runtime& runtime, const StoredLog& log, WorkBudget& budget, NodeClocks& clocks,
@@ -73,7 +87,10 @@ bool OutputStreams::update_join_point(Subscription& subscription) const {
 
 void OutputStreams::open(Link& link, const Subscribe& request) {
   const auto [first_bundle, awaits_history] =
-      request.first_bundle ? JoinPoint{*request.first_bundle} : find_delayed_join_point();
+      request.first_bundle
+          ? JoinPoint{request.starts_at_join_point ? find_join_point(log_, *request.first_bundle)
+                                                   : *request.first_bundle}
+          : find_delayed_join_point();
   subscriptions_.push_back(
       {.link = &link,
        .stream = request.stream,

@@ -76,7 +76,7 @@ class AdaptiveSenderTest : public testing::Test {
     period_start = simulation.get_time();
     while (simulation.get_time() < period_start + duration) {
       run_tick();
-      sender.send_bundles(feed, 0, next_bundle, announced_format);
+      sender.send_bundles(feed, 0, next_bundle, feed.get_cache()->get_released_end(0), encoder);
       connection.deliver_bytes(kbps * (tick / 1ms) / 8, [this](const Frame& frame) {
         dispatch_frame<Bundle, RenditionChange, BundlesSkipped>(
             frame, [this](const auto& message) { handle_message(message); });
@@ -179,7 +179,7 @@ class AdaptiveSenderTest : public testing::Test {
   SlowConnection connection;
   AdaptiveSender sender{host, connection, ViewerProtocol::native, best_rendition, counters};
   BundleIndex next_bundle = 0;
-  AnnouncedFormat announced_format;
+  BundleEncoder encoder{ViewerProtocol::native};
 
   BundleIndex expected_index = 0;
   RenditionIndex rendition = best_rendition;

@@ -335,15 +335,12 @@ TEST_F(HlsServerTest, ShortRetentionShortensThePlaylist) {
   EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8"), HasSubstr("#EXT-X-MEDIA-SEQUENCE:9\n"));
 }
 
-TEST_F(HlsServerTest, SalvagePublishesNoShorterVersionOfAFile) {
+TEST_F(HlsServerTest, TakeoverPublishesNoShorterVersionOfAFile) {
   std::map<std::string, std::string> playlists;
   for (const std::string name : {"video", "audio-es", "captions"})
     playlists[name] = fetch_url("/live/news/7/" + name + "/playlist.m3u8");
   const UniqueDescriptor reload = send_request("/live/news/7/video/playlist.m3u8?_HLS_msn=12");
-  for (Viewer& viewer : viewers) {
-    viewer.connection->send(SalvageAvailable{});
-    viewer.connection->send(WatchEnded{});
-  }
+  for (Viewer& viewer : viewers) viewer.connection->send(WatchAccepted{{ChannelId{9}, 0}, format});
   ASSERT_THAT(receive_response(reload), testing::EndsWith("#EXT-X-ENDLIST\n"));
   const auto get_part_name = [](const std::string& playlist, const char* tag) {
     const size_t start = playlist.find("part-", playlist.rfind(tag));
@@ -366,9 +363,12 @@ TEST_F(HlsServerTest, NewIncarnationEndsThePlaylistsAndGetsItsOwn) {
   EXPECT_EQ(receive_response(playlist, 1100ms), "");
   incarnation = ChannelId{9};
   for (Viewer& viewer : viewers) viewer.connection->send(WatchAccepted{{incarnation, 0}, format});
-  EXPECT_THAT(receive_response(playlist), testing::EndsWith("#EXT-X-ENDLIST\n"));
+  const std::string text = receive_response(playlist);
+  ASSERT_THAT(text, testing::EndsWith("#EXT-X-ENDLIST\n"));
   EXPECT_THAT(fetch_url("/live/news/index.m3u8"), HasSubstr("\n9/video/"));
-  EXPECT_THAT(fetch_url("/live/news/7/video/segment-11.m4s"), StartsWith("HTTP/1.1 200 "));
+  const size_t start = text.rfind("segment-");
+  EXPECT_THAT(fetch_url("/live/news/7/video/" + text.substr(start, text.find('\n', start) - start)),
+              StartsWith("HTTP/1.1 200 "));
 }
 
 TEST_F(HlsServerTest, EarlierIncarnationIsPackagedOnRequestAndNeverListedInTheIndex) {

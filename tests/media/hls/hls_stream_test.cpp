@@ -22,7 +22,6 @@ class HlsStreamTest : public testing::Test {
   struct Viewer {
     std::unique_ptr<Connection> connection;
     std::optional<BundleIndex> next_index;
-    bool accepts_salvage = false;
     /// How many of the latest bundles its output has not released.
     size_t delay_count = 0;
   };
@@ -67,7 +66,6 @@ class HlsStreamTest : public testing::Test {
       viewer.connection->send(description);
       viewer.delay_count = decode<WatchRequest>(frame.body).language == "es" ? dub_delay_count : 0;
       viewer.next_index = cursor.next_bundle;
-      viewer.accepts_salvage = decode<WatchRequest>(frame.body).accepts_salvage;
       release_bundles();
     };
     viewer.connection->set_handlers({.on_frame = handle_request, .on_close = [&viewer](const std::string&) {
@@ -75,20 +73,10 @@ class HlsStreamTest : public testing::Test {
                                      }});
   }
 
-  /// Ends the output of `viewer` as at a lost quorum, with the remaining bundles as a live salvage.
-  void send_salvage(Viewer& viewer, BundleIndex origin) {
-    while (*viewer.next_index < origin) viewer.connection->send(bundles[(*viewer.next_index)++]);
+  /// Ends the output of `viewer` before bundle `end`, as at a lossy takeover.
+  void cut_output(Viewer& viewer, BundleIndex end) {
+    while (*viewer.next_index < end) viewer.connection->send(bundles[(*viewer.next_index)++]);
     viewer.next_index.reset();
-    if (viewer.accepts_salvage) {
-      BundleIndex index = first_live_salvage_bundle + 1000 * origin;
-      viewer.connection->send(BundlesSkipped{origin, index});
-      for (Bundle bundle : std::span(bundles).subspan(origin)) {
-        bundle.index = index++;
-        bundle.video.frames[0].unit.flags |= unit_flags::fallback;
-        viewer.connection->send(bundle);
-      }
-    }
-    viewer.connection->send(SalvageAvailable{});
     viewer.connection->send(WatchAccepted{{ChannelId{9}, 0}, MediaFormat::h264_aac});
   }
 
@@ -144,7 +132,7 @@ class HlsStreamTest : public testing::Test {
     return stream;
   }
 
-  /// Starts two streams, whose live salvages have different origins.
+  /// Starts two streams, whose edges have received different parts of a log that is then cut.
   void end_edges_at_different_bundles(std::array<const HlsStream*, 2>& edges) {
     edges = {&start_warm_edge(1), &start_warm_edge(1)};
     std::vector<Viewer*> outputs;
@@ -156,7 +144,8 @@ class HlsStreamTest : public testing::Test {
     append_bundles(3s, 1);
     for (const size_t index : {0, 1}) {
       outputs[index]->next_index = released_end;
-      send_salvage(*outputs[index], released_end + 3 + 20 * index);
+      cut_ends[index] = released_end + 3 + 20 * index;
+      cut_output(*outputs[index], cut_ends[index]);
     }
     simulation.run_for(1s);
   }
@@ -166,6 +155,7 @@ class HlsStreamTest : public testing::Test {
   std::vector<Bundle> bundles;
   FeedDescription description{.cluster_id = 42, .languages = {"original"}, .source_language = "en"};
   size_t dub_delay_count = 0;
+  std::array<BundleIndex, 2> cut_ends{};
   Duration next_time{};
   BundleIndex join_index = 0;
   BundleIndex first_retained_index = 0;
@@ -364,7 +354,7 @@ TEST_F(HlsStreamTest, StopEndsPublicPlaylistsAndRemovesTheirMediaAtOnce) {
   for (const std::string& path : paths) EXPECT_EQ(read_file(stream, path).first, 410) << path;
 }
 
-TEST_F(HlsStreamTest, CompleteSegmentsHoldTheSalvageAndNoNameHasTwoContents) {
+TEST_F(HlsStreamTest, CompleteSegmentsHoldAllBundlesBeforeATakeoverAndNoNameHasTwoContents) {
   std::array<const HlsStream*, 2> edges{};
   ASSERT_NO_FATAL_FAILURE(end_edges_at_different_bundles(edges));
 
@@ -372,15 +362,28 @@ TEST_F(HlsStreamTest, CompleteSegmentsHoldTheSalvageAndNoNameHasTwoContents) {
   for (const HlsStream* edge : edges) {
     const Rendition::Segment& last = edge->get_renditions().front().rendition.get_segments().back();
     EXPECT_TRUE(last.is_complete);
-    EXPECT_EQ(last.parts.back().span.end, to_media_time(SourceTime(next_time)));
-    EXPECT_THAT(read_file(*edge, "video/playlist.m3u8").second,
-                testing::AllOf(HasSubstr("tracksplit.fallback"), testing::EndsWith("#EXT-X-ENDLIST\n")));
+    EXPECT_EQ(last.parts.back().span.end,
+              get_media_span(bundles[cut_ends[edge == edges[0] ? 0 : 1] - 1])->end);
+    EXPECT_THAT(read_file(*edge, "video/playlist.m3u8").second, testing::EndsWith("#EXT-X-ENDLIST\n"));
     for (const std::string& path : list_files(*edge, "video")) {
       const auto [status, body] = read_file(*edge, path);
       EXPECT_EQ(status, 200) << path;
       EXPECT_TRUE(files.try_emplace(path, body).first->second == body) << path;
     }
   }
+}
+
+TEST_F(HlsStreamTest, PlaylistAfterATakeoverStartsAtTheSameBundleOnAllEdges) {
+  append_bundles(10s, 1);
+  description.first_bundle = bundles.size();
+  const Duration start_time = to_media_time(SourceTime(next_time));
+  const HlsStream& warm = start_warm_edge(1);
+  EXPECT_EQ(warm.get_renditions().front().rendition.get_segments().at(0).parts.front().span.start,
+            start_time);
+  append_bundles(4s, 1);
+  expect_same_files_on_cold_edge(warm, "video");
+  append_bundles(40s, 1);
+  expect_same_files_on_cold_edge(warm, "video");
 }
 
 class MissingFileTest : public HlsStreamTest {

@@ -47,5 +47,15 @@ TEST_F(DelayedFeedTest, DuplicateDoesNotChangeTheRelease) {
   EXPECT_EQ(count_released_after(2ms), 1);
 }
 
+TEST_F(DelayedFeedTest, ViewersWithTheSameEditShareItsMessages) {
+  receive_bundle(0, host.now() - 10s);
+  ASSERT_EQ(count_released_after(1ms), 1);
+  const BundleEdit edit{BundleEdit::Video::with_references};
+  for (const ViewerProtocol protocol : {ViewerProtocol::native, ViewerProtocol::browser}) {
+    const SharedFramesPointer frames = feed.collect_edited_frames(protocol, 0, 0, best_rendition, edit);
+    EXPECT_EQ(feed.collect_edited_frames(protocol, 0, 0, best_rendition, edit), frames);
+  }
+}
+
 }  // namespace
 }  // namespace tracksplit

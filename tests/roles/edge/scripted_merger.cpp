@@ -3,16 +3,15 @@
 #include <algorithm>
 
 #include "base/core/checksum.h"
-#include "protocol/peer/live_salvage.h"
 
 namespace tracksplit {
 namespace {
 
-OutputUnit make_unit(ChannelId channel, Source source, BundleIndex index, const std::string& content) {
+OutputUnit make_unit(Source source, BundleIndex index, const std::string& content) {
   const Bytes payload = Bytes::copy_from(content);
   return {.unit = {.source = source,
                    .sequence = index,
-                   .timestamp = SourceTime(1h * (to_integer(channel) / 10) + 40ms * index),
+                   .timestamp = get_scripted_time(index),
                    .duration_us = 40'000,
                    .checksum = compute_checksum({payload.data(), payload.size()}),
                    .payload = payload}};
@@ -21,18 +20,31 @@ OutputUnit make_unit(ChannelId channel, Source source, BundleIndex index, const 
 }  // namespace
 
 Bundle ScriptedChannel::make_bundle(ChannelId channel, BundleIndex index, size_t output_index) {
-  BundleIndex frame_index =
-      index < first_live_salvage_bundle ? index : LiveSalvageId::find_output_bundle(index);
-  if (index >= SalvageTailId::first_bundle) {
-    const SalvageTailId id = SalvageTailId::decode_index(index);
-    frame_index = id.origin + id.previous_unit_count;
-  }
-  const std::string label = std::to_string(to_integer(channel)) + "/" + std::to_string(index);
+  return ScriptedChannel().make_log_bundle(channel, index, output_index);
+}
+
+Bundle ScriptedChannel::make_log_bundle(ChannelId channel, BundleIndex index, size_t output_index) const {
+  const auto get_name = [&](BundleIndex named_index) {
+    ChannelId generation = channel;
+    for (const OutputCut& cut : cuts)
+      generation = named_index >= cut.shared_bundle_ends[0] ? cut.generation : generation;
+    return std::to_string(to_integer(generation)) + "/" + std::to_string(named_index);
+  };
+  const BundleIndex sequence =
+      index + (!cuts.empty() && index >= cuts.back().shared_bundle_ends[0] ? lost_count : 0);
+  OutputUnit frame = make_unit(Source::video, sequence,
+                               get_name(index) + "<" + get_name(index - 1) + " " + std::string(10'000, 'v'));
+  if (index % join_interval == 0) frame.unit.flags |= unit_flags::keyframe;
   return {
       .index = index,
-      .audio = {.packets = {make_unit(channel, Source::audio, frame_index, label + languages[output_index])}},
-      .video = {
-          .frames = {make_unit(channel, Source::video, frame_index, label + std::string(10'000, 'v'))}}};
+      .audio = {.packets = {make_unit(Source::audio, sequence, get_name(index) + languages[output_index])}},
+      .video = {.frames = {frame}}};
+}
+
+void ScriptedChannel::cut_log(ChannelId generation, BundleIndex shared_end,
+                              std::optional<SourceTime> released_bound) {
+  cuts.push_back({generation, {shared_end, shared_end}, released_bound});
+  term = make_first_term(get_generation_number(term) + 1);
 }
 
 ScriptedMerger::ScriptedMerger(Runtime& runtime, NodeId id, std::map<ChannelId, ScriptedChannel>& channels)
@@ -53,54 +65,32 @@ ScriptedMerger::ScriptedMerger(Runtime& runtime, NodeId id, std::map<ChannelId, 
 void ScriptedMerger::handle_message(Link& link, const Subscribe& request) {
   const ScriptedChannel& channel = channels_.at(request.stream.channel);
   if (channel.leader != id_) return link.send(CloseStream{request.stream, {.code = ErrorCode::unavailable}});
-  if (request.first_bundle >= first_live_salvage_bundle) return send_live_salvage(link, request);
   const BundleIndex last_index = std::max<BundleIndex>(std::ranges::min(channel.released_ends), 1) - 1;
-  const BundleIndex first = request.first_bundle.value_or(
-      last_index - last_index % ScriptedChannel::join_interval + channel.join_offset);
+  BundleIndex first = request.first_bundle.value_or(last_index - last_index % ScriptedChannel::join_interval +
+                                                    channel.join_offset);
   if (first < channel.first_retained_index) {
     return link.send(CloseStream{request.stream, {.code = ErrorCode::cursor_expired}});
   }
-  link.send(SubscribeAccepted{
-      request.stream, first, MediaFormat::synthetic, ScriptedChannel::languages, {}, 0, channel.hold_time});
+  if (request.starts_at_join_point)
+    first = std::max(first - first % ScriptedChannel::join_interval, channel.first_retained_index);
+  link.send(SubscribeAccepted{request.stream,
+                              first,
+                              MediaFormat::synthetic,
+                              ScriptedChannel::languages,
+                              {},
+                              0,
+                              channel.hold_time,
+                              channel.cuts});
   const bool is_cached = first + ScriptedChannel::cached_bundle_count > last_index;
   const Instant start_time = runtime_.now() + (is_cached ? 0us : channel.disk_read_time);
-  subscriptions_.push_back({link.get_id(), request, first, {first, first}, start_time, channel.hold_time});
+  subscriptions_.push_back(
+      {link.get_id(), request, first, {first, first}, start_time, channel.hold_time, channel.term});
 }
 
 void ScriptedMerger::handle_message(Link& link, const CloseStream& close) {
   std::erase_if(subscriptions_, [&](const Subscription& subscription) {
     return subscription.link == link.get_id() && subscription.request.stream == close.stream;
   });
-}
-
-void ScriptedMerger::send_live_salvage(Link& link, const Subscribe& request) {
-  const StreamKey stream = request.stream;
-  const BundleIndex first = *request.first_bundle;
-  link.send(SubscribeAccepted{stream, first, MediaFormat::synthetic, ScriptedChannel::languages});
-  const bool is_tail = first >= SalvageTailId::first_bundle;
-  const auto [origin, bundle_count] = is_tail ? LiveSalvageId{0, 1} : LiveSalvageId::decode_index(first);
-  for (BundleIndex index = first; index < first + bundle_count; ++index) {
-    link.send(VideoPart{stream,
-                        index,
-                        true,
-                        false,
-                        std::nullopt,
-                        {},
-                        ScriptedChannel::make_bundle(stream.channel, index, 0).video});
-    for (size_t output = 0; output < ScriptedChannel::languages.size(); ++output) {
-      link.send(AudioPart{stream, index, static_cast<uint8_t>(output),
-                          ScriptedChannel::make_bundle(stream.channel, index, output).audio});
-    }
-  }
-  OutputEnded end{.stream = stream, .is_interrupted = true};
-  if (const uint64_t count = channels_.at(stream.channel).salvage_bundle_count;
-      count > 0 && bundle_count == 0)
-    end.live_salvage_start = LiveSalvageId{origin, count}.get_first_bundle();
-  if (channels_.at(stream.channel).has_salvage_tail && bundle_count > 0 && !is_tail) {
-    end.live_salvage_start = SalvageTailId{origin, bundle_count, bundle_count + 1}.get_first_bundle();
-    end.last_resumable_bundle = first + bundle_count;
-  }
-  link.send(end);
 }
 
 void ScriptedMerger::send_updates() {
@@ -119,7 +109,8 @@ bool ScriptedMerger::send_parts(Subscription& subscription) {
   const ScriptedChannel& channel = channels_.at(stream.channel);
   Link* link = links_.find(subscription.link);
   if (link == nullptr) return true;
-  if (channel.leader != id_) {
+  if (channel.leader != id_ ||
+      get_generation_number(channel.term) != get_generation_number(subscription.term)) {
     link->send(CloseStream{stream, {.code = ErrorCode::unavailable}});
     return true;
   }
@@ -128,26 +119,24 @@ bool ScriptedMerger::send_parts(Subscription& subscription) {
   for (size_t output = 0; output < subscription.next_audio.size(); ++output) {
     for (BundleIndex& index = subscription.next_audio[output]; index < channel.released_ends[output];
          ++index) {
-      const Bundle bundle =
-          ScriptedChannel::make_bundle(stream.channel, index - channel.repeated_count, output);
+      const Bundle bundle = channel.make_log_bundle(stream.channel, index - channel.repeated_count, output);
       if (index == subscription.next_video) {
         const ClockReading now{ClockId{to_integer(id_)}, runtime_.now().time_since_epoch()};
         SentArrival arrival{.send_time = now};
         arrival.arrival.units.video = {now.unix_time + channel.hold_time - subscription.playout_delay};
-        link->send(VideoPart{stream,
-                             subscription.next_video++,
-                             index % ScriptedChannel::join_interval == 0,
-                             channel.is_private,
-                             arrival,
-                             {},
-                             bundle.video});
+        std::vector<LostRange> losses;
+        if (channel.lost_count != 0 && index == channel.cuts.back().shared_bundle_ends[0]) {
+          for (const Source source : all_sources)
+            losses.push_back(
+                {source, get_scripted_time(index), get_scripted_time(index + channel.lost_count)});
+        }
+        link->send(VideoPart{stream, subscription.next_video++, index % ScriptedChannel::join_interval == 0,
+                             channel.is_private, arrival, losses, bundle.video});
       }
       link->send(AudioPart{stream, index, static_cast<uint8_t>(output), bundle.audio});
     }
   }
-  if (channel.announces_catch_up && !std::exchange(subscription.has_caught_up, true))
-    link->send(OutputCaughtUp{stream});
-  if (channel.is_ended) link->send(OutputEnded{stream, channel.is_interrupted});
+  if (channel.is_ended) link->send(OutputEnded{.stream = stream});
   return channel.is_ended;
 }
 

@@ -7,15 +7,21 @@
 
 namespace tracksplit {
 
-/// The committed output of one incarnation, which all scripted mergers share.
+inline SourceTime get_scripted_time(BundleIndex sequence) { return SourceTime(1h + 40ms * sequence); }
+
+/// The committed output of one channel, which all scripted mergers share.
 struct ScriptedChannel {
   static constexpr BundleIndex join_interval = 30;
   static constexpr BundleIndex cached_bundle_count = 15;
   static inline const std::vector<std::string> languages{"es", "fr"};
 
-  /// The content depends only on the arguments, so tests can recompute it. Incarnations have the same
-  /// timestamps if their ids differ only in the last decimal digit.
+  /// The content depends only on the arguments, so tests can recompute it.
   static Bundle make_bundle(ChannelId channel, BundleIndex index, size_t output_index);
+  /// Like make_bundle, but after a cut the payloads name its generation. A frame's payload starts with
+  /// "NAME<REFERENCE ", where the reference is the name of the log's previous frame.
+  Bundle make_log_bundle(ChannelId channel, BundleIndex index, size_t output_index) const;
+  /// Continues the log from `shared_end` as `generation`.
+  void cut_log(ChannelId generation, BundleIndex shared_end, std::optional<SourceTime> released_bound);
 
   Term term{1};
   NodeId leader = NodeId::none;
@@ -28,14 +34,10 @@ struct ScriptedChannel {
   /// Each further bundle has the units of the one that is this many before it.
   BundleIndex repeated_count = 0;
   bool is_ended = false;
-  /// Of the end.
-  bool is_interrupted = false;
-  /// Of the live salvage, which has no bundles if this is zero.
-  uint64_t salvage_bundle_count = 0;
-  /// A SalvageTailId with one bundle follows the live salvage.
-  bool has_salvage_tail = false;
+  std::vector<OutputCut> cuts;
+  /// The log lacks this many frames and packets before the first bundle after the last cut.
+  BundleIndex lost_count = 0;
   bool is_private = false;
-  bool announces_catch_up = false;
   /// How long from now each further bundle is due. Its value at the subscription is the playout delay.
   Duration hold_time{};
   /// Delays the first part of a subscription that starts before the last cached_bundle_count bundles.
@@ -58,7 +60,7 @@ class ScriptedMerger {
     std::array<BundleIndex, 2> next_audio{};
     Instant start_time;
     Duration playout_delay{};
-    bool has_caught_up = false;
+    Term term{};
   };
 
   void handle_message(Link& link, const WatchLeader& watch) {
@@ -66,7 +68,6 @@ class ScriptedMerger {
   }
   void handle_message(Link& link, const Subscribe& request);
   void handle_message(Link& link, const CloseStream& close);
-  void send_live_salvage(Link& link, const Subscribe& request);
   void send_updates();
   /// Returns true if the subscription has ended.
   bool send_parts(Subscription& subscription);

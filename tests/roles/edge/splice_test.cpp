@@ -10,13 +10,10 @@
 namespace tracksplit {
 namespace {
 
-using Precision = Splice::Precision;
-
 /// A bundle is written as words with timestamps in ms: K keyframe, F other frame, W withheld frame, k and f
 /// decode-only, A packet, C caption. J makes a bundle without video a join point.
 struct SpliceCase {
   std::string name;
-  Precision precision = Precision::unit;
   /// The viewer's last units.
   std::string received;
   std::vector<std::string> bundles;
@@ -57,74 +54,69 @@ std::vector<SpliceCase> list_cases() {
   const std::vector<std::string> group{"K0 A0", "F40 A20 A40", "F80 A60 A80", "F120 A100 A120",
                                        "K160 A140 A160"};
   return {
-      {"InsideAGroup", Precision::unit, "F40 A40", group, {"-", "-", "k0 f40 F80 A60 A80!", "=!", "=!"}},
-      {"AtAKeyframe", Precision::unit, "F120 A120", group, {"-", "-", "-", "-", "=!"}},
-      {"WithoutOverlap", Precision::unit, "F-40 A-20", group, {"=!", "=!", "=!", "=!", "=!"}},
-      {"WithoutTimestamps", Precision::unit, "", {"K0 A0"}, {"=!"}},
-      {"AudioAhead", Precision::unit, "F0 A100", group, {"-", "k0 F40", "F80", "F120 A120!", "=!"}},
-      {"VideoAhead",
-       Precision::unit,
-       "F80 A20",
-       group,
-       {"-", "A40", "A60 A80", "k0 f40 f80 F120 A100 A120!", "=!"}},
-      {"ReferencesStartAtTheLastKeyframe",
-       Precision::unit,
-       "F80",
-       {"K0", "F40", "K80", "F120"},
-       {"-", "-", "-", "k80 F120!"}},
+      {"InsideAGroup", "F40 A40", group, {"-", "-", "k0 f40 F80 A60 A80!", "=!", "=!"}},
+      {"AtAKeyframe", "F120 A120", group, {"-", "-", "-", "-", "=!"}},
+      {"WithoutOverlap", "F-40 A-20", group, {"=!", "=!", "=!", "=!", "=!"}},
+      {"WithoutTimestamps", "", {"K0 A0"}, {"=!"}},
+      {"AudioAhead", "F0 A100", group, {"-", "k0 F40", "F80", "F120 A120!", "=!"}},
+      {"VideoAhead", "F80 A20", group, {"-", "A40", "A60 A80", "k0 f40 f80 F120 A100 A120!", "=!"}},
+      {"ReferencesStartAtTheLastKeyframe", "F80", {"K0", "F40", "K80", "F120"}, {"-", "-", "-", "k80 F120!"}},
       {"ReplayOfAFallbackSpan",
-       Precision::unit,
        "F80",
        {"K0", "F40", "k0 f40 F80", "F120"},
        {"-", "-", "-", "k0 f40 f80 F120!"}},
-      {"FirstNewFrameHasItsOwnReferences",
-       Precision::unit,
-       "F40",
-       {"K0", "F40", "k0 f40 F80"},
-       {"-", "-", "=!"}},
-      {"WithheldFramesNeedNoReferences", Precision::unit, "F0", {"W0", "W40"}, {"-", "=!"}},
+      {"FirstNewFrameHasItsOwnReferences", "F40", {"K0", "F40", "k0 f40 F80"}, {"-", "-", "=!"}},
+      {"WithheldFramesNeedNoReferences", "F0", {"W0", "W40"}, {"-", "=!"}},
       {"FramesWithoutAKeyframeAreDropped",
-       Precision::unit,
        "F0 A0",
        {"F40 A40", "F80 A80", "K120 A120"},
        {"A40", "A80", "=!"}},
       {"SlideIsAReferenceOfTheNextOne",
-       Precision::unit,
        "F0 A20",
        {"K0 A0", "A20", "A40", "A900", "F1000 A1000"},
        {"-", "-", "=", "=", "k0 F1000 A1000!"}},
-      {"AudioAlone", Precision::unit, "A20", {"J A0", "J A20", "J A40"}, {"-", "-", "=!"}},
+      {"AudioAlone", "A20", {"J A0", "J A20", "J A40"}, {"-", "-", "=!"}},
       {"VideoThatStartsAfterAJoinPoint",
-       Precision::unit,
        "F40 A40",
        {"J A0", "K40 A40", "F80 A80"},
        {"-", "-", "k40 F80 A80!"}},
       {"LateCaptionIsNotRepeated",
-       Precision::unit,
        "F0 A0 C0",
        {"K0 A0", "F40 A40", "F80 A80 C0", "F120 A120 C40"},
        {"-", "k0 F40 A40", "F80 A80", "=!"}},
       {"LateCaptionIsNotLost",
-       Precision::unit,
        "F80 A80",
        {"K0 A0", "F40 A40 C0", "F80 A80", "F120 A120"},
        {"-", "C0", "", "k0 f40 f80 F120 A120!"}},
-      {"NoCaptionFollows", Precision::unit, "F0 C0", {"K40", "F2000", "F2040"}, {"=", "=", "=!"}},
-      {"OutputEndsInTheOverlap", Precision::unit, "F500 A500", {"K0 A0", ""}, {"-", "-"}},
-      {"JoinPointAfterTheOverlap", Precision::join_point, "F40 A40", group, {"-", "-", "-", "-", "=!"}},
-      {"JoinPointWhoseAudioMayRepeat",
-       Precision::join_point,
-       "F80 A120",
-       {"K160 A140", "F200", "K240"},
-       {"-", "-", "=!"}},
-      {"JoinPointAfterAnOutstandingCaption",
-       Precision::join_point,
-       "F0 C0",
-       {"K1000", "K2000", "K2040"},
-       {"-", "-", "=!"}},
-      {"JoinPointAfterALaterCaption", Precision::join_point, "F0 C0", {"K500 C0 C20", "K1000"}, {"-", "=!"}},
+      {"NoCaptionFollows", "F0 C0", {"K40", "F2000", "F2040"}, {"=", "=", "=!"}},
+      {"OutputEndsInTheOverlap", "F500 A500", {"K0 A0", ""}, {"-", "-"}},
   };
 }
+
+/// Applies a Splice to consecutive bundles, as an edge does.
+class SplicedOutput {
+ public:
+  explicit SplicedOutput(const TrackTimestamps& last_timestamps) : splice_(last_timestamps) {}
+
+  /// Returns nothing if the viewer starts after `bundle`.
+  std::optional<Bundle> add_bundle(const Bundle& bundle, bool is_join_point) {
+    const BundleIndex index = cache_.get_video_end();
+    cache_.add_video(
+        {.index = index, .is_join_point = is_join_point, .body = {encode_to_bytes(bundle.video)}}, {}, {});
+    cache_.add_audio({.index = index, .body = {encode_to_bytes(bundle.audio)}});
+    if (is_seeking_ && splice_.skip_bundle(cache_, 0, index)) return std::nullopt;
+    is_seeking_ = false;
+    Bundle result = cache_.edit_bundle(0, index, best_rendition, splice_.add_bundle(cache_, 0, index));
+    result.index = bundle.index;
+    return result;
+  }
+  bool is_finished() const { return splice_.is_finished(); }
+
+ private:
+  BundleCache cache_{0, 1, MediaFormat::synthetic};
+  Splice splice_;
+  bool is_seeking_ = true;
+};
 
 class SpliceTest : public testing::TestWithParam<SpliceCase> {};
 INSTANTIATE_TEST_SUITE_P(, SpliceTest, testing::ValuesIn(list_cases()),
@@ -134,18 +126,14 @@ TEST_P(SpliceTest, ViewerGetsTheExpectedBundles) {
   const Bundle received = parse_bundle(GetParam().received);
   TrackTimestamps last_timestamps;
   last_timestamps.add_units(received.audio, received.video);
-  Splice splice(last_timestamps, GetParam().precision);
+  SplicedOutput output(last_timestamps);
   std::vector<std::string> results;
   for (const std::string& text : GetParam().bundles) {
-    Bundle bundle = parse_bundle(text);
-    const Splice::Action action =
-        splice.add_bundle(bundle, bundle.video.is_independent() || text.starts_with('J'));
-    if (action == Splice::Action::send_shared) {
-      EXPECT_EQ(bundle, parse_bundle(text));
-    }
-    const std::string other = action == Splice::Action::skip ? "-" : "=";
-    results.push_back((action == Splice::Action::send_changed ? format_bundle(bundle) : other) +
-                      (splice.is_finished() ? "!" : ""));
+    const Bundle bundle = parse_bundle(text);
+    const auto sent = output.add_bundle(bundle, bundle.video.is_independent() || text.starts_with('J'));
+    const std::string other = sent ? "=" : "-";
+    results.push_back((sent && sent != bundle ? format_bundle(*sent) : other) +
+                      (output.is_finished() ? "!" : ""));
   }
   EXPECT_EQ(results, GetParam().expected);
 }
@@ -183,12 +171,13 @@ TEST(Splice, ViewerGetsEachUnitOnceAndCanDecodeItAtEveryCutPoint) {
       show_bundle(bundle);
       last_timestamps.add_units(bundle.audio, bundle.video);
     }
-    Splice splice(last_timestamps, Precision::unit);
+    SplicedOutput output(last_timestamps);
     std::optional<SourceTime> decoded_time;
-    for (Bundle& bundle : generate_output(random)) {
-      if (splice.add_bundle(bundle, bundle.video.is_independent()) == Splice::Action::skip) continue;
-      show_bundle(bundle);
-      for (const OutputUnit& frame : bundle.video.frames) {
+    for (const Bundle& bundle : generate_output(random)) {
+      const std::optional<Bundle> sent = output.add_bundle(bundle, bundle.video.is_independent());
+      if (!sent) continue;
+      show_bundle(*sent);
+      for (const OutputUnit& frame : sent->video.frames) {
         ASSERT_TRUE(frame.unit.has_flag(unit_flags::keyframe) || decoded_time == frame.unit.timestamp - 40ms);
         decoded_time = frame.unit.timestamp;
       }

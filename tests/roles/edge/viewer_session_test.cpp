@@ -11,6 +11,13 @@ using testing::IsEmpty;
 
 class ViewerSessionTest : public ProtocolFixture {
  protected:
+  void expect_whole_broadcast(const Recording& recording, BundleIndex first_bundle) {
+    EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, first_bundle}));
+    EXPECT_EQ(recording.arrival_times.size(), channel.released_ends[0] - first_bundle);
+    EXPECT_TRUE(recording.is_finished);
+    EXPECT_EQ(recording.final_error, std::nullopt);
+  }
+
   ScriptedChannel& channel = add_channel(first_channel);
   EdgeNode& edge = add_edge();
 };
@@ -75,7 +82,8 @@ TEST_P(ViewerSessionTest, ViewersNeverMoveToAnIncarnationThatIsWithdrawnWhileSta
   view.channels.erase(ChannelId{20});
   add_channel(ChannelId{30});
   simulation.run_for(500ms);
-  EXPECT_THAT(earlier.accepted_cursors, ElementsAre(Cursor{first_channel, 0}, Cursor{ChannelId{30}, 0}));
+  EXPECT_THAT(earlier.accepted_cursors, ElementsAre(Cursor{first_channel, 0}));
+  EXPECT_TRUE(earlier.is_finished);
   EXPECT_THAT(later.accepted_cursors, ElementsAre(Cursor{ChannelId{30}, 0}));
 }
 
@@ -229,128 +237,31 @@ TEST_P(ViewerSessionTest, EndFollowsTheLastHeldBundle) {
   EXPECT_EQ(recording.arrival_times.size(), channel.released_ends[0]);
 }
 
-TEST_P(ViewerSessionTest, ReplacedIncarnationIsReadToItsEndBeforeTheSuccessor) {
+TEST_P(ViewerSessionTest, BroadcastIsReadToItsEndAfterTheNextOneHasStarted) {
   const Recording& recording = add_viewer();
   simulation.run_for(1s);
-  const ScriptedChannel& successor = add_channel(ChannelId{20});
+  add_channel(ChannelId{20});
   simulation.run_for(3s);
   channel.is_ended = true;
   simulation.run_for(1010ms);
-  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 0}, Cursor{ChannelId{20}, 0}));
-  EXPECT_EQ(recording.arrival_times.size(), channel.released_ends[0] + successor.released_ends[0]);
+  expect_whole_broadcast(recording, 0);
   EXPECT_THAT(recording.interruptions, IsEmpty());
 }
 
-TEST_P(ViewerSessionTest, ViewerReadsEveryIncarnationOfItsTimelineAfterTheNextShowHasStarted) {
-  const Recording& recording = add_viewer();
-  simulation.run_for(1s);
-  ScriptedChannel& second = add_channel(ChannelId{20});
-  ScriptedChannel& third = add_channel(ChannelId{30});
-  simulation.run_for(1s);
-  add_channel(ChannelId{40});
-  view.channels.at(ChannelId{40}).timeline_start = ChannelId{40};
-  channel.is_ended = second.is_ended = third.is_ended = true;
-  simulation.run_for(2s);
-  EXPECT_THAT(recording.accepted_cursors,
-              ElementsAre(Cursor{first_channel, 0}, Cursor{ChannelId{20}, 0}, Cursor{ChannelId{30}, 0}));
-  EXPECT_EQ(recording.arrival_times.size(),
-            channel.released_ends[0] + second.released_ends[0] + third.released_ends[0]);
-  EXPECT_TRUE(recording.is_finished);
-}
-
-TEST_F(NativeSessionTest, ViewerRequestsTheLiveSalvageAgainWhenAnotherMergerServes) {
-  channel.announces_catch_up = true;
-  const Recording& recording = add_viewer();
-  simulation.run_for(1s);
-  channel.is_stalled = {true, true};
-  simulation.run_for(1s);
-  ChannelEntry& entry = view.channels.at(first_channel);
-  entry.is_interrupted = true;
-  entry.last_copy = channel.leader;
-  ScriptedChannel& successor = add_channel(ChannelId{20});
-  successor.is_stalled = {true, true};
-  // The first merger answers that it has no salvage.
-  simulation.run_for(70ms);
-
-  channel.salvage_bundle_count = 5;
-  elect_leader(channel, 1);
-  entry.last_copy = channel.leader;
-  view.notify_channel_change(first_channel);
-  successor.is_stalled = {};
-  simulation.run_for(2010ms);
-  EXPECT_EQ(recording.accepted_cursors.back(), (Cursor{ChannelId{20}, 0}));
-  EXPECT_EQ(recording.arrival_times.size(),
-            channel.released_ends[0] + channel.salvage_bundle_count + recording.get_next_bundle());
-}
-
-TEST_F(NativeSessionTest, ViewerGetsTheLiveSalvageOfASuccessorWithoutABundle) {
-  const Recording& recording = add_viewer();
-  simulation.run_for(1s);
-  channel.is_ended = channel.is_interrupted = true;
-  ScriptedChannel& successor = add_channel(ChannelId{20});
-  successor.is_stalled = {true, true};
-  successor.announces_catch_up = true;
-  successor.salvage_bundle_count = 5;
-  simulation.run_for(500ms);
-
-  ChannelEntry& entry = view.channels.at(ChannelId{20});
-  entry.is_interrupted = true;
-  entry.last_copy = successor.leader;
-  add_channel(ChannelId{30});
-  simulation.run_for(2010ms);
-  ASSERT_EQ(successor.released_ends[0], 0);
-  EXPECT_EQ(recording.accepted_cursors.back(), (Cursor{ChannelId{30}, 0}));
-  EXPECT_EQ(recording.arrival_times.size(),
-            channel.released_ends[0] + successor.salvage_bundle_count + recording.get_next_bundle());
-}
-
-TEST_F(NativeSessionTest, PackagerGetsTheTailOfALiveSalvage) {
-  channel.announces_catch_up = channel.has_salvage_tail = true;
-  channel.salvage_bundle_count = 5;
-  const Recording& recording = add_viewer();
-  const auto listener = edge.host->listen("127.0.0.1:0", [&](std::unique_ptr<Connection> accepted) {
-    edge.edge->accept_internal_viewer(std::move(accepted));
-  });
-  const auto connection = viewer_host.connect(listener->get_address());
-  uint64_t salvaged_count = 0;
-  connection->set_handlers({.on_frame = [&](const Frame& frame) {
-    dispatch_frame<Bundle>(frame, [&](const Bundle& bundle) {
-      if (bundle.index >= first_live_salvage_bundle) ++salvaged_count;
-    });
-  }});
-  ChannelEntry& entry = view.channels.at(first_channel);
-  connection->send(WatchRequest{.channel = entry.name, .accepts_salvage = true});
-  simulation.run_for(1s);
-  channel.is_stalled = {true, true};
-  simulation.run_for(1s);
-  entry.is_interrupted = true;
-  entry.last_copy = channel.leader;
-  add_channel(ChannelId{20});
-  simulation.run_for(2010ms);
-  const uint64_t expected_count = channel.salvage_bundle_count + 1;
-  ASSERT_EQ(recording.arrival_times.size(),
-            channel.released_ends[0] + expected_count + recording.get_next_bundle());
-  EXPECT_KNOWN_ISSUE(salvaged_count == channel.salvage_bundle_count) << "the packager lacks the tail";
-  EXPECT_EQ(salvaged_count, expected_count);
-}
-
-TEST_P(ViewerSessionTest, OldCursorWaitsForAMergerThatStillReadsTheReplacedIncarnation) {
+TEST_P(ViewerSessionTest, OldCursorWaitsForAMergerThatStillReadsTheEarlierBroadcast) {
   simulation.run_for(10s);
-  channel.is_stalled = {true, true};
+  channel.is_ended = true;
   channel.disk_read_time = 900ms;
-  channel.announces_catch_up = true;
-  view.channels.at(first_channel).is_interrupted = true;
   channel.leader = NodeId::none;
   add_channel(ChannelId{20});
   const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 100}});
   simulation.run_for(1s);
   elect_leader(channel, 1);
   simulation.run_for(6s);
-  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 100}, Cursor{ChannelId{20}, 0}));
-  EXPECT_EQ(recording.arrival_times.size(), channel.released_ends[0] - 100 + recording.get_next_bundle());
+  expect_whole_broadcast(recording, 100);
 }
 
-TEST_P(ViewerSessionTest, ViewerWaitsForAnElectionOfAnEndedPredecessor) {
+TEST_P(ViewerSessionTest, ViewerWaitsForAnElectionOfAnEndedBroadcast) {
   const Recording& recording = add_viewer();
   simulation.run_for(1s);
   channel.leader = NodeId::none;
@@ -361,15 +272,13 @@ TEST_P(ViewerSessionTest, ViewerWaitsForAnElectionOfAnEndedPredecessor) {
   simulation.run_for(500ms);
   elect_leader(channel, 1);
   simulation.run_for(1s);
-  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 0}, Cursor{ChannelId{20}, 0}));
-  EXPECT_EQ(recording.arrival_times.size(), channel.released_ends[0] + recording.get_next_bundle());
+  expect_whole_broadcast(recording, 0);
 }
 
-TEST_P(ViewerSessionTest, PausedEdgeDoesNotTakeTheMergersOfAPredecessorForUnreachable) {
+TEST_P(ViewerSessionTest, PausedEdgeDoesNotTakeTheMergersOfAnEarlierBroadcastForUnreachable) {
   const Recording& recording = add_viewer();
   simulation.run_for(1s);
   channel.leader = NodeId::none;
-  view.channels.at(first_channel).is_interrupted = true;
   add_channel(ChannelId{20});
   simulation.run_for(1s);
   // The mergers report the edge as silent, and withdraw that report one round trip after the pause.
@@ -379,8 +288,7 @@ TEST_P(ViewerSessionTest, PausedEdgeDoesNotTakeTheMergersOfAPredecessorForUnreac
   simulation.run_for(300ms);
   edge.host->resume();
   simulation.run_for(1s);
-  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 0}, Cursor{ChannelId{20}, 0}));
-  EXPECT_EQ(recording.arrival_times.size(), channel.released_ends[0] + recording.get_next_bundle());
+  expect_whole_broadcast(recording, 0);
 }
 
 TEST_P(ViewerSessionTest, ViewerGetsAnErrorInsteadOfTheRepeatsOfARolledBackLog) {
@@ -451,7 +359,7 @@ TEST_F(NativeSessionTest, CursorAtAnotherEdgeGetsAnErrorInsteadOfTheRepeatsOfARo
   EXPECT_EQ(error.value_or(Error{}).code, ErrorCode::cursor_expired);
 }
 
-TEST_P(ViewerSessionTest, ExpiredCursorIsNotMovedToTheSuccessor) {
+TEST_P(ViewerSessionTest, ExpiredCursorIsNotMovedToTheNextBroadcast) {
   simulation.run_for(10s);
   channel.first_retained_index = 100;
   add_channel(ChannelId{20});
@@ -460,7 +368,7 @@ TEST_P(ViewerSessionTest, ExpiredCursorIsNotMovedToTheSuccessor) {
   EXPECT_EQ(recording.final_error, ErrorCode::cursor_expired);
 }
 
-TEST_P(ViewerSessionTest, CursorOfARemovedIncarnationIsNotMovedToTheSuccessor) {
+TEST_P(ViewerSessionTest, CursorOfARemovedIncarnationIsNotMovedToTheNextBroadcast) {
   add_channel(ChannelId{20});
   view.channels.erase(first_channel);
   view.removed_channels.insert(first_channel);
@@ -470,7 +378,7 @@ TEST_P(ViewerSessionTest, CursorOfARemovedIncarnationIsNotMovedToTheSuccessor) {
   EXPECT_EQ(recording.final_error, ErrorCode::cursor_expired);
 }
 
-TEST_P(ViewerSessionTest, ReplayOfARemovedIncarnationIsNotMovedToTheSuccessor) {
+TEST_P(ViewerSessionTest, ReplayOfARemovedIncarnationIsNotMovedToTheNextBroadcast) {
   simulation.run_for(10s);
   channel.disk_read_time = 5s;
   const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 30}});
@@ -482,158 +390,14 @@ TEST_P(ViewerSessionTest, ReplayOfARemovedIncarnationIsNotMovedToTheSuccessor) {
   EXPECT_EQ(recording.final_error, ErrorCode::cursor_expired);
 }
 
-TEST_P(ViewerSessionTest, ViewerGetsAnErrorIfTheFirstBundlesOfTheSuccessorHaveExpired) {
-  ScriptedChannel& successor = add_channel(ChannelId{20});
-  simulation.run_for(10s);
-  successor.first_retained_index = 100;
-  channel.is_ended = channel.is_interrupted = true;
-  const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 240}});
-  simulation.run_for(2s);
-  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 240}));
-  EXPECT_EQ(recording.final_error, ErrorCode::cursor_expired);
-}
-
-class SuccessorSessionTest : public ViewerSessionTest {
- protected:
-  /// Ends the first incarnation, whose session is 1, after a successor has started.
-  const Recording& watch_past_end(uint64_t successor_session_id) {
-    const Recording& recording = add_viewer();
-    simulation.run_for(1s);
-    add_channel(ChannelId{20});
-    view.channels.at(first_channel).session_id = 1;
-    view.channels.at(ChannelId{20}).session_id = successor_session_id;
-    channel.is_ended = true;
-    simulation.run_for(2s);
-    return recording;
-  }
-};
-INSTANTIATE_TEST_SUITE_P(, SuccessorSessionTest, ProtocolFixture::list_protocols(),
-                         ProtocolFixture::get_name);
-
-TEST_P(SuccessorSessionTest, StreamThatHasEndedIsNotJoinedToANewSession) {
-  const Recording& recording = watch_past_end(2);
-  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 0}));
-  EXPECT_EQ(recording.arrival_times.size(), channel.released_ends[0]);
-  EXPECT_TRUE(recording.is_finished);
-  EXPECT_EQ(recording.final_error, std::nullopt);
-}
-
-TEST_P(SuccessorSessionTest, ViewerIsNotMovedToTheNextShowIfTheEndIsUnreachable) {
+TEST_P(ViewerSessionTest, ViewerIsNotMovedToTheNextShowIfTheEndIsUnreachable) {
   const Recording& recording = add_viewer();
   simulation.run_for(1s);
   channel.leader = NodeId::none;
   channel.is_ended = true;
   add_channel(ChannelId{20});
-  view.channels.at(ChannelId{20}).session_id = 2;
   simulation.run_for(5s);
-  EXPECT_KNOWN_ISSUE(recording.accepted_cursors.back().incarnation == ChannelId{20})
-      << "the viewer continues into the next show";
   EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 0}));
-}
-
-TEST_P(SuccessorSessionTest, InterruptedStreamContinuesWithANewSession) {
-  channel.is_interrupted = true;
-  EXPECT_EQ(watch_past_end(2).accepted_cursors.back(), (Cursor{ChannelId{20}, 0}));
-}
-
-TEST_P(SuccessorSessionTest, StreamContinuesIfItsSessionDoes) {
-  EXPECT_EQ(watch_past_end(1).accepted_cursors.back(), (Cursor{ChannelId{20}, 0}));
-}
-
-TEST_P(SuccessorSessionTest, StreamContinuesIfOnlyACutOffBackupHasEnded) {
-  view.channels.at(first_channel).previous_end.add_replaced_session(2);
-  EXPECT_EQ(watch_past_end(2).accepted_cursors.back(), (Cursor{ChannelId{20}, 0}));
-}
-
-TEST_P(ViewerSessionTest, SuccessorShortensNoDelayOfItsPredecessor) {
-  channel.hold_time = 10s;
-  const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 0}, .pin_incarnation = true});
-  simulation.run_for(1s);
-  add_channel(ChannelId{20}).hold_time = 1s;
-  for (auto& [id, entry] : view.channels) entry.session_id = 1;
-  simulation.run_for(5s);
-  EXPECT_THAT(recording.arrival_times, IsEmpty());
-}
-
-class OverlappingSuccessorTest : public ViewerSessionTest {
- protected:
-  /// The first incarnation runs beside its successor for `overlap_duration`, and ends at `end_index`.
-  const Recording& watch_overlap(Duration overlap_duration, BundleIndex end_index) {
-    const Recording& recording = add_viewer();
-    const auto has_reached = [&](BundleIndex index) { return channel.released_ends[0] >= index; };
-    EXPECT_TRUE(simulation.run_until(
-        [&] { return has_reached(end_index - overlap_duration / bundle_interval); }, 60s));
-    channels[successor_id];
-    EXPECT_TRUE(simulation.run_until([&] { return has_reached(end_index); }, 60s));
-    channel.is_ended = channel.is_interrupted = true;
-    add_channel(successor_id);
-    return recording;
-  }
-
-  static constexpr ChannelId successor_id{to_integer(first_channel) + 3};
-};
-INSTANTIATE_TEST_SUITE_P(, OverlappingSuccessorTest, ProtocolFixture::list_protocols(),
-                         ProtocolFixture::get_name);
-
-TEST_P(OverlappingSuccessorTest, ViewerWaitsForTheFirstJoinPointAfterItsLastTimestamp) {
-  const Recording& recording = watch_overlap(500ms, 40);
-  simulation.run_for(3s);
-  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 0}, Cursor{successor_id, 60}));
-  expect_live(recording);
-}
-
-TEST_P(OverlappingSuccessorTest, ViewerSkipsAnOverlapOfSeveralReplayFeeds) {
-  const Recording& recording = watch_overlap(20s, 640);
-  simulation.run_for(8s);
-  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 0}, Cursor{successor_id, 660}));
-  EXPECT_THAT(recording.interruptions, IsEmpty());
-  expect_live(recording);
-}
-
-TEST_P(OverlappingSuccessorTest, SuccessorThatEndsWithinTheOverlapAddsNoBundle) {
-  const Recording& recording = watch_overlap(500ms, 100);
-  channels.at(successor_id).is_ended = true;
-  simulation.run_for(1s);
-  EXPECT_EQ(recording.arrival_times.size(), 100);
-  EXPECT_TRUE(recording.is_finished);
-  EXPECT_EQ(recording.final_error, std::nullopt);
-}
-
-TEST_P(OverlappingSuccessorTest, SuccessorThatStaysBehindGivesAnError) {
-  const Recording& recording = watch_overlap(500ms, 900);
-  simulation.run_for(12s);
-  EXPECT_EQ(recording.arrival_times.size(), 900);
-  EXPECT_EQ(recording.final_error, ErrorCode::cursor_expired);
-}
-
-TEST_P(OverlappingSuccessorTest, CursorOfAnUnreachableLogDoesNotGoBackInTime) {
-  channel.leader = NodeId::none;
-  add_channel(successor_id);
-  ViewerOptions options{.cursor = Cursor{first_channel, 40}};
-  const Bundle last_bundle = ScriptedChannel::make_bundle(first_channel, 39, 0);
-  options.last_timestamps.add_units(last_bundle.audio, last_bundle.video);
-  const Recording& recording = add_viewer(options);
-  simulation.run_for(3s);
-  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{successor_id, 60}));
-}
-
-TEST_P(OverlappingSuccessorTest, ViewerBringsItsTimestampsToAnEdgeThatCannotReadItsLog) {
-  const Recording& recording = add_viewer();
-  simulation.run_for(1610ms);
-  channel.leader = NodeId::none;
-  edges.front().host->pause();
-  recording.viewer->set_addresses({add_edge().address});
-  add_channel(successor_id);
-  simulation.run_for(4s);
-  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 0}, Cursor{successor_id, 60}));
-}
-
-TEST_P(OverlappingSuccessorTest, CursorWithoutTimestampsContinuesAtTheStartOfTheSuccessor) {
-  channel.leader = NodeId::none;
-  add_channel(successor_id);
-  const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 40}});
-  simulation.run_for(3s);
-  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{successor_id, 0}));
 }
 
 TEST_P(ViewerSessionTest, HeldBundlesDoNotCountTowardsTheCacheLimit) {
@@ -646,43 +410,22 @@ TEST_P(ViewerSessionTest, HeldBundlesDoNotCountTowardsTheCacheLimit) {
   EXPECT_THAT(second.accepted_cursors, ElementsAre(Cursor{first_channel, 30}));
 }
 
-TEST_P(ViewerSessionTest, ViewerIsNotMovedToAnotherTimeline) {
-  const Recording& recording = add_viewer();
-  simulation.run_for(1s);
-  add_channel(ChannelId{20});
-  view.channels.at(ChannelId{20}).timeline_start = ChannelId{20};
-  channel.is_ended = true;
-  simulation.run_for(2s);
-  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 0}));
-  EXPECT_TRUE(recording.is_finished);
-}
-
-TEST_F(NativeSessionTest, LostIncarnationIsLeftForGoodExceptByPinnedViewers) {
+TEST_F(NativeSessionTest, OnlyPinnedViewersKeepWaitingForABroadcastWhoseNameIsTaken) {
   const Recording& live = add_viewer();
   const Recording& pinned = add_viewer({.cursor = Cursor{first_channel, 0}, .pin_incarnation = true});
   simulation.run_for(1s);
   channel.leader = NodeId::none;
-  simulation.run_for(5s);
+  simulation.run_for(6s);
+  EXPECT_FALSE(live.is_finished);
   add_channel(ChannelId{20});
   simulation.run_for(200ms);
-  EXPECT_THAT(live.accepted_cursors, ElementsAre(Cursor{first_channel, 0}, Cursor{ChannelId{20}, 0}));
+  EXPECT_EQ(live.final_error, ErrorCode::cursor_expired);
   elect_leader(channel, 2);
   channel.is_ended = true;
   simulation.run_for(1s);
-  expect_live(live);
-  EXPECT_THAT(live.interruptions, IsEmpty());
   EXPECT_TRUE(pinned.is_finished);
   EXPECT_THAT(pinned.accepted_cursors, ElementsAre(Cursor{first_channel, 0}));
   EXPECT_EQ(pinned.arrival_times.size(), channel.released_ends[0]);
-}
-
-TEST_P(ViewerSessionTest, CursorOfALostIncarnationContinuesOnTheSuccessor) {
-  channel.leader = NodeId::none;
-  add_channel(ChannelId{20});
-  const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 5}});
-  simulation.run_for(3s);
-  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{ChannelId{20}, 0}));
-  expect_live(recording);
 }
 
 TEST_P(ViewerSessionTest, SlowViewerIsToldSoAndDelaysNoOther) {

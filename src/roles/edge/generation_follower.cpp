@@ -1,0 +1,128 @@
+#include "roles/edge/generation_follower.h"
+
+#include <fmt/format.h>
+
+namespace tracksplit {
+namespace {
+
+/// Two generations that share no record of their cut still have nearly the same units at each index.
+constexpr BundleIndex max_index_difference = 64;
+
+bool has_media_timestamp(const TrackTimestamps& timestamps) { return timestamps.frame || timestamps.packet; }
+
+// The viewer may have left another edge in the middle of its splice.
+void resume_splice(ViewerPosition& position, const Generations& generations, size_t output_index) {
+  const TrackTimestamps& timestamps = position.get_last_timestamps();
+  if (generations.get_cuts().empty() || position.get_generation() != generations.get_latest() ||
+      !has_media_timestamp(timestamps))
+    return;
+  const OutputCut& cut = generations.get_cuts().back();
+  const bool has_passed_cut = output_index >= cut.shared_bundle_ends.size() ||
+                              position.get_next_bundle() >= cut.shared_bundle_ends[output_index];
+  if (!has_passed_cut || !cut.released_bound ||
+      std::max(timestamps.frame, timestamps.packet) > *cut.released_bound + max_caption_lag + max_skew)
+    return;
+  position.get_encoder().start_splice(Splice(timestamps, timestamps.frame > cut.released_bound
+                                                             ? Splice::Decoder::has_references
+                                                             : Splice::Decoder::needs_references));
+}
+
+ReadResult splice_viewer(ViewerPosition& position, const Generations& generations, size_t output_index) {
+  const ChannelId generation = position.get_generation();
+  const BundleIndex next_bundle = position.get_next_bundle().value_or(0);
+  const BundleIndex shared_end = generations.get_shared_end(generation, output_index);
+  const bool is_ancestor = generations.contains(generation);
+  BundleIndex first_bundle = std::min(next_bundle, shared_end);
+  if (!is_ancestor) first_bundle -= std::min(first_bundle, max_index_difference);
+
+  position.record_timestamps();
+  TrackTimestamps timestamps = position.get_last_timestamps();
+  if (!has_media_timestamp(timestamps) && (next_bundle > shared_end || !is_ancestor)) {
+    const std::optional<SourceTime> bound = generations.find_released_bound(generation);
+    if (!bound) {
+      return Error{.code = ErrorCode::cursor_expired,
+                   .message = fmt::format("next_bundle={} of incarnation={} was cut off at a takeover, and "
+                                          "the request has no timestamps",
+                                          next_bundle, to_integer(generation))};
+    }
+    timestamps = {bound, bound, bound};
+  }
+  position.start_generation(generations.get_latest(), first_bundle, timestamps);
+  return ReadAgain{};
+}
+
+// The playlists of all edges must have the same segments, so the packager skips no unit. It only needs the
+// references of a generation's first frame.
+void start_packaged_generation(ViewerPosition& position, const Generations& generations) {
+  const BundleIndex first_bundle = generations.get_first_bundle(position.get_generation());
+  if (first_bundle != 0 && position.get_next_bundle() == first_bundle)
+    position.get_encoder().start_splice(Splice({}));
+}
+
+// Its stream ends at the next WatchAccepted.
+ReadResult end_packaged_generation(ViewerPosition& position, const Generations& generations) {
+  if (!position.is_streaming()) {
+    return Error{.code = ErrorCode::unknown_channel,
+                 .message = fmt::format("a takeover has replaced incarnation={}",
+                                        to_integer(position.get_generation()))};
+  }
+  const ChannelId latest = generations.get_latest();
+  position.get_writer().send_message(
+      WatchAccepted{{latest, generations.get_first_bundle(latest)}, position.get_feed().get_format()});
+  return WatchEnded{};
+}
+
+}  // namespace
+
+std::optional<ReadResult> follow_generation(ViewerPosition& position) {
+  const Feed& feed = position.get_feed();
+  if (feed.is_replaced()) {
+    // Its remaining bundles may have units that the later generation lacks.
+    if (position.is_streaming() && !position.has_all_bundles() &&
+        position.get_next_bundle() < position.get_generation_end())
+      return std::nullopt;
+    if (auto error = position.attach_to_live_feed()) return std::move(*error);
+    return ReadAgain{};
+  }
+  const std::optional<size_t> output_index = position.find_output_index();
+  if (!output_index || position.get_generation() == ChannelId::none) return std::nullopt;
+  const Generations& generations = feed.get_generations();
+  const ChannelId generation = position.get_generation();
+  const bool is_internal = position.get_writer().is_internal();
+  if (position.get_state() == ViewerPosition::State::starting &&
+      position.get_encoder().get_splice() == nullptr) {
+    is_internal ? start_packaged_generation(position, generations)
+                : resume_splice(position, generations, *output_index);
+  }
+  if (generation == generations.get_latest()) return std::nullopt;
+  if (generation > generations.get_latest()) {
+    if (position.get_feed_age() < default_timing.get_stall_timeout()) return AwaitFeed{};
+    return position.get_context().admission.make_redirect(
+        position.get_writer().get_protocol(), "this edge has not reached the cursor's incarnation");
+  }
+  // The timestamps of an unfinished splice are already beyond its position.
+  const bool is_splicing = !is_internal && position.get_encoder().get_splice() != nullptr;
+  if (!is_splicing && generations.contains(generation) &&
+      position.get_next_bundle().value_or(0) < generations.get_shared_end(generation, *output_index))
+    return std::nullopt;
+  return is_internal ? end_packaged_generation(position, generations)
+                     : splice_viewer(position, generations, *output_index);
+}
+
+std::optional<ReadResult> skip_repeated_bundles(ViewerPosition& position) {
+  if (position.get_state() != ViewerPosition::State::seeking) return std::nullopt;
+  const Feed& feed = position.get_feed();
+  const size_t output_index = *position.find_output_index();
+  Splice& splice = *position.get_encoder().get_splice();
+  const BundleIndex first_bundle = *position.get_next_bundle();
+  for (BundleIndex index = first_bundle; index < feed.get_cache()->get_received_end(output_index);
+       position.set_next_bundle(++index)) {
+    if (!splice.skip_bundle(*feed.get_cache(), output_index, index)) return std::nullopt;
+  }
+  if (position.is_beyond_range()) return ReadAgain{};
+  // Only an accepted viewer is told of these states.
+  if (feed.is_ended() || !feed.get_suspension_reason().empty()) return std::nullopt;
+  return AwaitFeed{};
+}
+
+}  // namespace tracksplit
