@@ -1,4 +1,4 @@
-"""An operator's backend: it follows the events and the placements, and changes stage parameters."""
+"""An operator's backend: it follows the events, and changes stage parameters."""
 
 import asyncio
 import json
@@ -10,7 +10,7 @@ from typing import Any
 
 from cluster import Cluster
 from connections import Endpoint
-from record import ClusterEvent, Interval, ParameterChange, Placement
+from record import ClusterEvent, Interval, ParameterChange
 
 # These keys of the synthetic stage do not change its results, and small values do not delay it.
 PARAMETER_KEYS = ("burst_delay_us", "jitter_us")
@@ -44,18 +44,6 @@ async def read_events(endpoints: list[Endpoint], events: list[ClusterEvent], sho
                 continue
             if not should_follow:
                 return
-        await asyncio.sleep(0.1)
-
-
-async def follow_placements(endpoints: list[Endpoint], placements: list[Placement]) -> None:
-    current: dict[int, frozenset[str]] = {}
-    for endpoint in cycle(endpoints):
-        page = await asyncio.to_thread(fetch_json, endpoint, "/v1/channels")
-        for entry in page["channels"] if page else []:
-            mergers = frozenset(name for name in entry["replicas"] + entry["retiring"] if name)
-            if current.get(entry["incarnation"]) != mergers:
-                current[entry["incarnation"]] = mergers
-                placements.append(Placement(time.monotonic(), entry["incarnation"], mergers))
         await asyncio.sleep(0.1)
 
 

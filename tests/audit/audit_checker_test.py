@@ -8,20 +8,18 @@ from typing import Any
 
 from checker import Checker
 from clients import make_unit
-from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, FIRST_LIVE_SALVAGE_BUNDLE,
-                      FIRST_SALVAGE_BUNDLE, LANGUAGES, SALVAGE_REASON, SUSPENDED, VIDEO, Bundle,
-                      ChannelDescription, Cursor, EndOfStream, Epoch, Error, ErrorCode, OutputUnit, Progress,
-                      PublishRequest, Rejection, SalvageAvailable, Unit, WatchAccepted, WatchRequest,
+from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, LANGUAGES, SUSPENDED, VIDEO, Bundle,
+                      ChannelDescription, Cursor, EndOfStream, Epoch, Error, ErrorCode, LostRange, OutputUnit,
+                      Progress, PublishRequest, Rejection, Unit, UnitsLost, WatchAccepted, WatchRequest,
                       compute_crc32c)
-from record import (Client, ClusterEvent, Event, Interval, Outage, ParameterChange, Placement, Record,
-                    TimedFault)
+from record import Client, ClusterEvent, Event, Interval, ParameterChange, Record, TimedFault
 
 CHANNEL = "demo"
 INCARNATION = 7
 BUNDLE_COUNT = 9
 FIRST_BUNDLE_EVENT = 2
 FALLBACK_INDEX = 6
-SALVAGE_INDEX = 4
+CUT_INDEX = 4
 BOTH_KEYS = '{"a": 2, "b": 3}'
 EPOCH = (2, 5)
 SOURCE_UNITS = [[make_unit(CHANNEL, 0, source, index)._replace(timestamp_us=index * 33_333)
@@ -99,19 +97,18 @@ def reject_packet(record: Record, sequence: int, reason: int = 1) -> None:
     alter_last_ack(record, rejections=(Rejection(AUDIO, reason, sequence, sequence + 1),))
 
 
-def lose_packet(record: Record, data_loss_interval: Interval) -> Record:
+def lose_packet(record: Record, data_loss_interval: Interval, is_announced: bool = True) -> Record:
     """The packet was captured at 0.367 s."""
     alter_bundle(record, 5, audio_packets=(), captions=())
+    if is_announced:
+        record.viewers[1].events.insert(7, Event(0.7, UnitsLost((LostRange(AUDIO, 5 * 33_333, 6 * 33_333),))))
     record.data_loss_intervals.append(data_loss_interval)
     return record
 
 
-def report_loss(record: Record, data_loss_interval: Interval, incarnation: int = INCARNATION) -> Record:
-    """The units were captured from 0.2 to 0.47 s. An error at 1.1 s replaces the end of an output."""
-    error = Error(ErrorCode.CURSOR_EXPIRED, f"the rest of {incarnation=} is lost")
-    record.viewers[0].events[-1] = Event(1.1, error)
-    record.data_loss_intervals.append(data_loss_interval)
-    return record
+def report_loss(record: Record) -> None:
+    record.viewers[0].events[-1] = Event(1.1, Error(ErrorCode.CURSOR_EXPIRED, "the rest is lost"))
+    record.data_loss_intervals.append(Interval(0.35, 0.38))
 
 
 def extend_fault(record: Record, end: float, has_spare_processor: bool) -> None:
@@ -146,39 +143,22 @@ def add_browser_viewer(record: Record) -> Client:
     return record.viewers[-1]
 
 
-def make_salvage_bundle(index: int, reason: int = SALVAGE_REASON, **packet_fields: Any) -> Bundle:
-    frame, packet = (OutputUnit(unit._replace(flags=FALLBACK), (FALLBACK_EPOCH,) * (1 + unit.source), reason)
-                     for unit in (SOURCE_UNITS[VIDEO][index],
-                                  SOURCE_UNITS[AUDIO][index]._replace(**packet_fields)))
-    return Bundle(FIRST_SALVAGE_BUNDLE + index, (packet,), (), (frame,))
+def cut_log(record: Record, next_index: int = CUT_INDEX, generation: int = INCARNATION + 1) -> Client:
+    """The live viewer leaves at CUT_INDEX, and is spliced into `generation` at `next_index`."""
+    client = record.viewers[4]
+    bundles = [make_bundle(index, LANGUAGES[0]) for index in range(BUNDLE_COUNT)]
+    references = tuple(frame._replace(unit=frame.unit._replace(flags=frame.unit.flags | DECODE_ONLY))
+                       for bundle in bundles[:next_index] for frame in bundle.video_frames)
+    first = bundles[next_index]._replace(video_frames=references + bundles[next_index].video_frames)
+    messages: list[Any] = [WatchAccepted(Cursor(generation, next_index)), first, *bundles[next_index + 1:]]
+    client.events[FIRST_BUNDLE_EVENT + CUT_INDEX:-1] = [
+        Event(0.6 + 0.1 * index, message) for index, message in enumerate(messages)]
+    return client
 
 
-def lose_two_disks(record: Record, last_bundles: tuple[Bundle, ...] = (make_salvage_bundle(8),)) -> Record:
-    """The outputs end at SALVAGE_INDEX, and the salvage overlaps them."""
-    record.double_disk_loss_time = 0.5
-    for client in record.viewers:
-        client.events[FIRST_BUNDLE_EVENT + SALVAGE_INDEX:-1] = [Event(1, SalvageAvailable())]
-    start = Cursor(INCARNATION, FIRST_SALVAGE_BUNDLE)
-    record.viewers += [make_client("salvage", [
-        WatchRequest(CHANNEL, language, start, True), WatchAccepted(start),
-        *map(make_salvage_bundle, range(8)), *last_bundles, EndOfStream()]) for language in LANGUAGES]
-    return record
-
-
-def erase_one_disk(record: Record, other_outage: Outage, mergers: str = "abc") -> Record:
-    """Merger "a" is erased at -5 s, and the salvage is announced at 1 s."""
-    lose_two_disks(record).double_disk_loss_time = float("inf")
-    record.outages = [Outage("a", -5, -4, is_erased=True), other_outage]
-    record.placements = [Placement(-30, INCARNATION, frozenset("abc")),
-                         Placement(-20, INCARNATION, frozenset(mergers)),
-                         Placement(-20, INCARNATION + 1, frozenset("abd"))]
-    return record
-
-
-def end_before_salvage(record: Record) -> None:
-    """One viewer's output ends a bundle earlier than the others', and the salvage lacks that bundle."""
-    lose_two_disks(record).viewers[4].events.pop(-3)
-    alter_message(record.viewers[5], FIRST_BUNDLE_EVENT + SALVAGE_INDEX - 1, audio_packets=())
+def move_to_next_broadcast(record: Record) -> None:
+    cut_log(record)
+    add_publisher(record, CHANNEL, INCARNATION + 1)
 
 
 def add_events(record: Record, names: str = "started ended") -> list[ClusterEvent]:
@@ -255,28 +235,20 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("bystander_fallback", lambda record: record.timed_faults.append(TimedFault("f", Interval(0, 1), AUDIO))),
     ("divergent_bundle", lambda record: alter_message(add_browser_viewer(record), 5, captions=())),
     ("wrong_cursor", lambda record: add_browser_viewer(record).events.pop(5)),
-    ("missing_unit", lambda record: lose_packet(record, Interval(0.3, 0.35))),
-    ("unexpected_end", lambda record: report_loss(record, Interval(0, 0.1))),
-    ("unexpected_end", lambda record: report_loss(record, Interval(0.35, 1.2))),
-    ("unexpected_end", lambda record: report_loss(record, Interval(0.35, 0.38), INCARNATION + 1)),
+    ("needless_loss", lambda record: lose_packet(record, Interval(0.3, 0.35))),
+    ("missing_unit", lambda record: lose_packet(record, Interval(0.35, 0.38), is_announced=False)),
+    ("unexpected_end", report_loss),
     ("unjustified_suspension", lambda record: reject_packet(record, 5, SUSPENDED)),
     ("unexpected_unit", lambda record: reject_packet(record, 5, SUSPENDED)),
-    ("unjustified_salvage", lambda record: setattr(lose_two_disks(record), "double_disk_loss_time", 1.1)),
-    ("unjustified_salvage", lambda record: erase_one_disk(record, Outage("b", -0.9, 0))),
-    ("unjustified_salvage", lambda record: erase_one_disk(record, Outage("b", -9, -8.1))),
-    ("unjustified_salvage", lambda record: erase_one_disk(record, Outage("a", -3, -2))),
-    ("unjustified_salvage", lambda record: erase_one_disk(record, Outage("d", -5, -4))),
-    ("unjustified_salvage", lambda record: erase_one_disk(record, Outage("b", -5, -4), "bcd")),
-    ("unjustified_salvage", lambda record: setattr(
-        erase_one_disk(record, Outage("b", -5, -4)).outages[0], "is_erased", False)),
-    ("missing_unit", lambda record: erase_one_disk(record, Outage("b", -5, -4)).viewers[6].events.pop(-2)),
-    ("missing_unit", lambda record: lose_two_disks(record, ())),
-    ("missing_unit", lambda record: lose_two_disks(record).viewers[1].events.pop(-2)),
-    ("missing_unit", end_before_salvage),
-    ("duplicate_unit", lambda record: lose_two_disks(record, (make_salvage_bundle(8, sequence=7),))),
-    ("wrong_fallback_mark", lambda record: lose_two_disks(record, (make_salvage_bundle(8, reason=1),))),
-    ("wrong_payload", lambda record: lose_two_disks(record, (make_salvage_bundle(8, payload=b"other"),))),
-    ("skew", lambda record: lose_two_disks(record, (make_salvage_bundle(8, timestamp_us=400_000),))),
+    ("missing_unit", lambda record: cut_log(record, CUT_INDEX + 1)),
+    ("duplicate_unit", lambda record: cut_log(record, CUT_INDEX - 1)),
+    ("undecodable_frame", lambda record: alter_message(
+        cut_log(record), 7, video_frames=(process_unit(SOURCE_UNITS[VIDEO][CUT_INDEX], "video", (3, 1)),))),
+    ("stale_epoch", lambda record: alter_message(
+        cut_log(record), 7, audio_packets=(process_unit(SOURCE_UNITS[AUDIO][CUT_INDEX], "es", (2, 4)),))),
+    ("wrong_cursor", lambda record: cut_log(record, generation=INCARNATION - 1)),
+    ("wrong_cursor", move_to_next_broadcast),
+    ("wrong_event", lambda record: (cut_log(record), add_events(record))),
     ("lost_event", lambda record: add_events(record, "started recovered ended").pop(1)),
     ("wrong_event", lambda record: add_events(record).reverse()),
     ("wrong_event", lambda record: add_events(record, "ended")),
@@ -310,29 +282,14 @@ class CheckerTest(unittest.TestCase):
         add_events(record)
         self.assertEqual(find_violation_kinds(record), set())
 
-    def test_accepts_salvage_after_two_lost_disks(self) -> None:
-        self.assertEqual(find_violation_kinds(lose_two_disks(make_record())), set())
-
-    def test_checks_successor_of_hedge_in_live_salvage_as_output(self) -> None:
-        cursor = Cursor(INCARNATION - 1, FIRST_LIVE_SALVAGE_BUNDLE + 1)
-        hedge = make_client("hedge", [WatchRequest(CHANNEL, LANGUAGES[0], cursor), WatchAccepted(cursor),
-                                      WatchAccepted(Cursor(INCARNATION, 0)), make_bundle(0, LANGUAGES[0])])
-        hedge.is_abandoned = True
+    def test_accepts_splice_after_takeover(self) -> None:
         record = make_record()
-        record.viewers.append(hedge)
+        cut_log(record)
+        add_events(record, "started taken_over continued ended")
         self.assertEqual(find_violation_kinds(record), set())
-        alter_message(hedge, -1, captions=())
-        self.assertEqual(find_violation_kinds(record), {"divergent_bundle"})
 
-    def test_accepts_salvage_after_erasure_and_overlapping_restart(self) -> None:
-        for outage in (Outage("b", -9, -7.9), Outage("b", -5, -4), Outage("c", -1.1, 0)):
-            self.assertEqual(find_violation_kinds(erase_one_disk(make_record(), outage)), set())
-
-    def test_accepts_missing_unit_of_two_lost_disks(self) -> None:
+    def test_accepts_announced_loss_of_two_lost_disks(self) -> None:
         self.assertEqual(find_violation_kinds(lose_packet(make_record(), Interval(0.35, 0.38))), set())
-
-    def test_accepts_error_in_incarnation_of_two_lost_disks(self) -> None:
-        self.assertEqual(find_violation_kinds(report_loss(make_record(), Interval(0.35, 0.38))), set())
 
     def test_accepts_either_outcome_of_unanswered_change(self) -> None:
         for replies in (('{"a": 2}', BOTH_KEYS), ("timeout", BOTH_KEYS), ("timeout", '{"a": 1, "b": 3}')):

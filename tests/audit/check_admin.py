@@ -8,8 +8,8 @@ from itertools import pairwise
 from check_publishers import SourceHistory, Violation, get_unit_key
 from check_shortages import find_shortage_end_time
 from clients import LANES_PIPELINE
-from protocol import AUDIO, FALLBACK_EPOCH, VIDEO, Bundle, Epoch, Error, ErrorCode, Unit
-from quorum_loss import list_viewer_events
+from generations import list_deliveries
+from protocol import AUDIO, FALLBACK_EPOCH, VIDEO, Epoch, Error, ErrorCode, Unit
 from record import ParameterChange, Record
 
 # The source of each stage, and its index in OutputUnit.epochs.
@@ -18,7 +18,7 @@ STAGE_POSITIONS = {"video": (VIDEO, 0), "denoise": (AUDIO, 0), "translate": (AUD
 CONFIGURED_KEY = "delay_us"
 
 
-def check_events(record: Record, history: SourceHistory) -> Iterator[Violation]:
+def check_events(record: Record, history: SourceHistory, broadcasts: dict[int, int]) -> Iterator[Violation]:
     if record.final_events is None:
         return
     for index, event in enumerate(record.followed_events):
@@ -31,11 +31,14 @@ def check_events(record: Record, history: SourceHistory) -> Iterator[Violation]:
     counts = Counter((event["type"], event.get("channel"), event.get("incarnation") or 0)
                      for event in record.final_events)
     for channel, incarnation in history.units:
-        start_counts = [counts[f"channel.{name}", channel, incarnation] for name in ("started", "continued")]
+        start_count = counts["channel.started", channel, incarnation]
         end_count = counts["channel.ended", channel, incarnation]
-        if max(start_counts) != 1 or end_count > 1 or (
+        if start_count != 1 or end_count > 1 or (
                 incarnation in history.ended_incarnations and not end_count):
-            yield Violation("wrong_event", f"{channel=} {incarnation=} {start_counts=} {end_count=}")
+            yield Violation("wrong_event", f"{channel=} {incarnation=} {start_count=} {end_count=}")
+    cut_broadcasts = {broadcast for generation, broadcast in broadcasts.items() if generation != broadcast}
+    for incarnation in cut_broadcasts - {key[2] for key in counts if key[0] == "channel.taken_over"}:
+        yield Violation("wrong_event", f"no channel.taken_over for {incarnation=}")
     for client in record.publishers:
         answer = client.events[-1].message if client.events else None
         if (isinstance(answer, Error) and answer.code == ErrorCode.CAPACITY_EXHAUSTED
@@ -67,19 +70,19 @@ def check_parameter_replies(changes: list[ParameterChange]) -> Iterator[Violatio
                 yield Violation("wrong_parameters", f"{other_name} {value=} expected={values} in {change}")
 
 
-def check_parameter_leases(record: Record, channel: str) -> Iterator[Violation]:
+def check_parameter_leases(record: Record, channel: str, broadcasts: dict[int, int]) -> Iterator[Violation]:
     """A lease that delivered before a change must process no unit that is sent after its confirmation."""
     send_times = {get_unit_key(message): time for client in record.publishers if client.channel == channel
                   for time, message in reversed(client.events) if isinstance(message, Unit)}
     # For each lease, the first receive time and the last send time of its units.
     leases: dict[tuple[tuple[int, int], int, Epoch], tuple[float, float]] = {}
-    for incarnation, (time, bundle) in list_viewer_events(record, channel):
-        if not isinstance(bundle, Bundle):
-            continue
+    deliveries = (each for client in record.viewers if client.channel == channel
+                  for each in list_deliveries(client))
+    for time, generation, bundle, _ in deliveries:
         for unit, epochs, _ in bundle.video_frames[-1:] + bundle.audio_packets[-1:]:
             send_time = send_times.get(get_unit_key(unit), 0)
             for stage_index, epoch in enumerate(epochs):
-                key = ((unit.source, stage_index), incarnation, epoch)
+                key = ((unit.source, stage_index), broadcasts[generation], epoch)
                 first_time, last_time = leases.get(key, (time, send_time))
                 leases[key] = (min(first_time, time), max(last_time, send_time))
     for change in record.parameter_changes:
@@ -93,7 +96,7 @@ def check_parameter_leases(record: Record, channel: str) -> Iterator[Violation]:
                 yield Violation("stale_parameters", f"{incarnation=} {epoch=} {last_time=:.3f} {change}")
 
 
-def check_parameter_changes(record: Record) -> Iterator[Violation]:
+def check_parameter_changes(record: Record, broadcasts: dict[int, int]) -> Iterator[Violation]:
     yield from check_parameter_replies(record.parameter_changes)
     for channel in sorted({change.channel for change in record.parameter_changes}):
-        yield from check_parameter_leases(record, channel)
+        yield from check_parameter_leases(record, channel, broadcasts)

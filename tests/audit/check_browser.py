@@ -5,6 +5,7 @@ from itertools import pairwise
 
 import media_decoder
 from check_publishers import Violation
+from generations import list_deliveries
 from media_decoder import BLACK_INDEX, Content
 from protocol import (AUDIO, KEYFRAME, LANGUAGES, VIDEO, WITHHELD, Bundle, ChannelDescription, OutputDelays,
                       TrackHeader, Unit, VideoFiller, WatchAccepted, WatchRequest)
@@ -30,6 +31,12 @@ def remove_payloads(bundle: Bundle) -> list[object]:
                                for output in bundle.audio_packets + bundle.video_frames)]
 
 
+def is_same_bundle(bundle: Bundle, native: Bundle) -> bool:
+    return remove_payloads(bundle) == remove_payloads(native) and all(
+        packet.unit.payload.endswith(b"mdat" + native_packet.unit.payload[ADTS_HEADER_SIZE:])
+        for packet, native_packet in zip(bundle.audio_packets, native.audio_packets))
+
+
 def check_pictures(stream: bytes, frames: list[Unit], native: Content) -> Iterator[Violation]:
     content = media_decoder.decode_fragments(stream, is_video=True)
     for error in content.errors:
@@ -43,16 +50,22 @@ def check_pictures(stream: bytes, frames: list[Unit], native: Content) -> Iterat
             yield Violation("browser_wrong_picture", f"{frame[:4]} {indexes=} {expected_index=}")
 
 
-def check_fragments(client: Client, incarnation: int, native_bundles: dict[int, Bundle],
-                    native: Content) -> Iterator[Violation]:
-    """Compares what `client` got of one incarnation of a real channel with the native output."""
+def check_fragments(client: Client, generation: int, native_bundles: dict[int, Bundle], native: Content,
+                    is_replaced: bool) -> Iterator[Violation]:
+    """Compares what `client` got of one generation of a real channel with the native output.
+
+    Native viewers lack the bundles of its splices, and may lack the last ones of a replaced generation.
+    """
+    unshared_indexes = {
+        bundle.bundle_index for _, each, bundle, is_spliced in list_deliveries(client)
+        if each == generation and (is_spliced or (is_replaced and bundle.bundle_index not in native_bundles))}
     # Each video header, the fragments that follow it, and their frames.
     streams: list[tuple[list[bytes], list[Unit]]] = []
     header_sources: set[int] = set()
     is_selected = False
     for _, message in client.events:
         if isinstance(message, WatchAccepted):
-            is_selected, header_sources = message.cursor.incarnation == incarnation, set()
+            is_selected, header_sources = message.cursor.incarnation == generation, set()
         elif is_selected and isinstance(message, TrackHeader):
             header_sources.add(message.source)
             if message.source == VIDEO and (not streams or streams[-1][0][0] != message.header):
@@ -67,9 +80,7 @@ def check_fragments(client: Client, incarnation: int, native_bundles: dict[int, 
                 yield Violation("browser_missing_header", f"bundle {index}: {required=} {header_sources=}")
             header_sources.discard(VIDEO)
             expected = native_bundles.get(index)
-            if expected is None or remove_payloads(message) != remove_payloads(expected) or not all(
-                    packet.unit.payload.endswith(b"mdat" + native_packet.unit.payload[ADTS_HEADER_SIZE:])
-                    for packet, native_packet in zip(message.audio_packets, expected.audio_packets)):
+            if index not in unshared_indexes and (expected is None or not is_same_bundle(message, expected)):
                 yield Violation("browser_divergent_bundle", f"bundle {index} differs from the native one")
             for fragments, frames in streams[-1:]:
                 fragments += [frame.unit.payload for frame in message.video_frames]

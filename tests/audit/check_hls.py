@@ -11,9 +11,9 @@ from typing import NamedTuple
 import media_decoder
 from check_media import check_beeps, list_units
 from check_publishers import Violation
+from generations import Cut
 from media_decoder import BLACK_INDEX, Content
 from protocol import MAX_SKEW_US, VIDEO, WITHHELD, Bundle, Unit
-from quorum_loss import LostIncarnation
 from record import HttpResponse
 
 MEDIA_TIME_MARGIN_US = 10_000_000
@@ -126,21 +126,24 @@ class HlsHistory:
             [error for each in contents for error in each.errors],
             max((each.audio_end_time for each in contents), default=0) - MEDIA_TIME_MARGIN_US)
 
-    def is_truncation_allowed(self, rendition: str, end_time_us: float, frames: list[Unit],
-                              lost: LostIncarnation | None) -> bool:
-        """Whether the frames after `end_time_us` may be absent, which only a lost quorum allows.
+    def find_start_time_us(self, root: str) -> float:
+        return min(self.decode_rendition(f"{root}video/").pictures, default=float("inf")) - MAX_TIME_ERROR_US
 
-        HLS lacks the output that the incarnation released after its replacement. An edge that was cut off
+    def is_truncation_allowed(self, rendition: str, end_time_us: float, frames: list[Unit],
+                              cut: Cut | None) -> bool:
+        """Whether the frames after `end_time_us` may be absent, which only a lossy takeover allows.
+
+        HLS lacks the output that the generation released after its replacement. An edge that was cut off
         meanwhile does not end the playlist, and so also lacks the open part.
         """
-        if lost is None or not frames:
+        if cut is None or not frames:
             return False
         open_part_duration_us = 0 if rendition in self.ended_renditions else MAX_PART_DURATION_S * 1e6
-        return end_time_us >= max(lost.released_timestamp_us - open_part_duration_us,
+        return end_time_us >= max(cut.released_timestamp_us - open_part_duration_us,
                                   frames[-1].timestamp_us - MAX_ABSENT_DURATION_US)
 
     def check_video(self, rendition: str, bundles: list[Bundle], native: Content,
-                    lost: LostIncarnation | None) -> Iterator[Violation]:
+                    cut: Cut | None) -> Iterator[Violation]:
         frames = list_units(bundles, VIDEO)
         # A withheld frame is black, even if a later bundle has its processed picture as a decode-only frame.
         withheld_times_us = {frame.timestamp_us for frame in frames if frame.flags & WITHHELD}
@@ -149,7 +152,7 @@ class HlsHistory:
         content = self.decode_rendition(rendition)
         yield from (Violation("decoder_error", f"{rendition} {error}") for error in content.errors)
         end_time_us = max(content.pictures, default=float("-inf")) + MAX_TIME_ERROR_US
-        if self.is_truncation_allowed(rendition, end_time_us, frames, lost):
+        if self.is_truncation_allowed(rendition, end_time_us, frames, cut):
             frames = [frame for frame in frames if frame.timestamp_us <= end_time_us]
         required = Content({frame.timestamp_us: native.pictures[frame.timestamp_us] for frame in frames
                             if frame.timestamp_us in native.pictures})
@@ -168,10 +171,10 @@ class HlsHistory:
                 yield Violation("hls_unmarked_fallback", f"{rendition} {frame[:4]}")
 
     def check_audio(self, rendition: str, frames: list[Unit],
-                    lost: LostIncarnation | None) -> Iterator[Violation]:
+                    cut: Cut | None) -> Iterator[Violation]:
         content = self.decode_rendition(rendition)
         yield from (Violation("decoder_error", f"{rendition} {error}") for error in content.errors)
         end_time_us = content.audio_end_time + MAX_SKEW_US
-        is_truncated = self.is_truncation_allowed(rendition, end_time_us, frames, lost)
+        is_truncated = self.is_truncation_allowed(rendition, end_time_us, frames, cut)
         for kind, evidence in check_beeps(frames, content, is_truncated):
             yield Violation(kind, f"{rendition} {evidence}")

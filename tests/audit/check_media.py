@@ -48,9 +48,9 @@ def check_marks(language: str, bundle: Bundle) -> Iterator[Violation]:
             yield Violation("wrong_track", f"{unit[:4]} {language=}")
 
 
-def check_sequences(units: list[Unit], session_count: int, is_first_incarnation: bool) -> Iterator[Violation]:
+def check_sequences(units: list[Unit], session_count: int, is_from_start: bool) -> Iterator[Violation]:
     """Only a new connection of the encoder may break the sequence, and it restarts at zero."""
-    if is_first_incarnation and (not units or units[0].sequence != 0):
+    if is_from_start and (not units or units[0].sequence != 0):
         yield Violation("missing_unit", f"the output starts with {[unit[:4] for unit in units[:1]]}")
     if sum(unit.sequence == 0 for unit in units) > session_count:
         yield Violation("duplicate_unit", f"sequence=0 occurs more often than {session_count=}")
@@ -108,7 +108,7 @@ def check_content(frames: list[Unit], content: Content) -> Iterator[Violation]:
 
 
 def check_media_output(language: str, bundles: list[Bundle], content: Content, sessions: list[EncoderSession],
-                       is_first_incarnation: bool, is_last_incarnation: bool) -> Iterator[Violation]:
+                       is_from_start: bool, is_to_end: bool) -> Iterator[Violation]:
     audio_counts: Counter[int] = Counter()
     for bundle in bundles:
         yield from check_marks(language, bundle)
@@ -119,8 +119,8 @@ def check_media_output(language: str, bundles: list[Bundle], content: Content, s
                 yield Violation("wrong_caption", f"{caption[:6]} is repeated or lacks audio")
     frames, packets = list_units(bundles, VIDEO), list_units(bundles, AUDIO)
     for units in (frames, packets):
-        yield from check_sequences(units, len(sessions), is_first_incarnation)
-    if is_last_incarnation and (not frames or frames[-1].sequence + 1 != sessions[-1].frame_count):
+        yield from check_sequences(units, len(sessions), is_from_start)
+    if is_to_end and (not frames or frames[-1].sequence + 1 != sessions[-1].frame_count):
         yield Violation("missing_unit", f"the output ends with {[unit[:4] for unit in frames[-1:]]} "
                                         f"frame_count={sessions[-1].frame_count}")
     yield from check_keyframes([frame for bundle in bundles for frame in bundle.video_frames])

@@ -118,8 +118,7 @@ class SourceHistory:
                 session.add_unit(message)
             elif isinstance(message, Progress):
                 if message.incarnation is not None:
-                    if (request.resumed_incarnation not in (0, message.incarnation)
-                            or message.incarnation <= request.lost_incarnation):
+                    if request.resumed_incarnation not in (0, message.incarnation):
                         yield Violation("wrong_incarnation", f"{request} {message}")
                     session = sessions.setdefault(
                         message.incarnation, Session(request.first_sequences, list(request.first_sequences)))

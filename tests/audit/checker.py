@@ -3,25 +3,38 @@
 from collections import Counter
 from collections.abc import Hashable, Iterator
 from itertools import pairwise, product
+from typing import NamedTuple
 
 import media_decoder
 from check_admin import check_events, check_parameter_changes
 from check_browser import check_descriptions, check_fragments
 from check_hls import HlsHistory
-from check_media import TRANSLATED_LANGUAGE, check_media_output, list_units
+from check_media import TRANSLATED_LANGUAGE, check_marks, check_media_output, check_sequences, list_units
 from check_publishers import (ACKNOWLEDGED, SourceHistory, SourceUnit, UnitKey, Violation, check_last_message,
                               get_unit_key)
-from check_salvage import (find_data_loss_times, find_salvaged_incarnations, is_loss_reported,
-                           is_salvage_justified)
 from check_shortages import ShortageChecker, find_shortage_end_time
 from check_stalls import MAX_RESUME_S, check_stalls, list_capture_times
 from fallback_marks import has_consistent_marks, is_fallback, lacks_analysis
-from protocol import (AUDIO, DECODE_ONLY, FALLBACK_EPOCH, FIRST_LIVE_SALVAGE_BUNDLE, FIRST_SALVAGE_BUNDLE,
-                      KEYFRAME, LANGUAGES, MAX_SKEW_US, SALVAGE_REASON, VIDEO, Bundle, Cursor, EndOfStream,
-                      Epoch, OutputUnit, Progress, SalvageAvailable, Unit, WatchAccepted, WatchRequest,
-                      compute_crc32c)
-from quorum_loss import find_lost_incarnation
-from record import Client, EncoderSession, Event, Interval, Record, TimedFault
+from generations import find_broadcasts, find_cut, list_deliveries, list_generations
+from protocol import (AUDIO, DECODE_ONLY, FALLBACK_EPOCH, KEYFRAME, LANGUAGES, MAX_SKEW_US, VIDEO, Bundle,
+                      Cursor, EndOfStream, Epoch, LostRange, OutputUnit, Progress, Unit, UnitsLost,
+                      WatchAccepted, WatchRequest, compute_crc32c)
+from record import Client, EncoderSession, Interval, Record, TimedFault
+
+# After a lossy takeover, HLS continues at the next keyframe that repeats nothing.
+MAX_HLS_RESTART_US = 3_100_000
+# channel, broadcast or generation, and language
+OutputKey = tuple[str, int, str]
+
+
+class Reading(NamedTuple):
+    """What one viewer has received."""
+
+    name: str
+    bundles: list[Bundle]
+    losses: list[LostRange]
+    is_from_start: bool
+    is_to_end: bool
 
 
 def list_shown_units(bundle: Bundle) -> tuple[OutputUnit, ...]:
@@ -40,17 +53,14 @@ class Checker:
         self.channel_capacity = channel_capacity
         self.history = SourceHistory()
         self.hls = HlsHistory()
-        # For each (channel, incarnation, language), the first version seen of each bundle.
-        self.outputs: dict[tuple[str, int, str], dict[int, Bundle]] = {}
-        # Likewise for the salvage, and for browser viewers of real channels.
-        self.salvages: dict[tuple[str, int, str], dict[int, Bundle]] = {}
-        self.fragment_outputs: dict[tuple[str, int, str], dict[int, Bundle]] = {}
-        self.live_salvages: dict[tuple[str, int, str], dict[int, Bundle]] = {}
-        self.fragment_salvages: dict[tuple[str, int, str], dict[int, Bundle]] = {}
-        self.salvaged_incarnations = find_salvaged_incarnations(record)
-        self.data_loss_times: dict[tuple[str, int], float] = {}
-        self.announced_salvages: set[tuple[str, int, str]] = set()
-        self.end_indexes: dict[tuple[str, int, str], int] = {}
+        self.broadcasts = find_broadcasts(record)
+        # By generation, the first version seen of each bundle that no splice has trimmed.
+        self.outputs: dict[OutputKey, dict[int, Bundle]] = {}
+        # Likewise for browser viewers of real channels.
+        self.fragment_outputs: dict[OutputKey, dict[int, Bundle]] = {}
+        self.end_indexes: dict[OutputKey, int] = {}
+        # By broadcast, without those browser viewers.
+        self.readings: dict[OutputKey, list[Reading]] = {}
         self.results_by_input: dict[Hashable, bytes] = {}
         self.inputs_by_result: dict[bytes, Hashable] = {}
         self.longest_gaps_s: dict[str, float] = {}
@@ -64,11 +74,8 @@ class Checker:
 
         for client in self.record.publishers:
             add_violations(client.name, self.history.add_publisher(client))
-        self.data_loss_times = find_data_loss_times(self.record, self.history)
         for client in self.record.publishers + self.record.viewers:
-            if find_shortage_end_time(client) is None and not any(
-                    is_loss_reported(self.data_loss_times, client.channel, event)
-                    for event in client.events[-1:]):
+            if find_shortage_end_time(client) is None:
                 add_violations(client.name, check_last_message(client))
         shortages = ShortageChecker(self.record, self.history)
         add_violations("shortage", shortages.find_violations())
@@ -87,131 +94,171 @@ class Checker:
                     self.longest_gaps_s))
         for response in self.record.http_responses:
             add_violations("HLS", self.hls.add_response(response))
-        incarnations = {*self.history.units, *(key[:2] for key in self.outputs)}
-        for key in sorted((*key, language) for key in incarnations for language in LANGUAGES):
-            add_violations(key, self.check_bundles(*key))
-            is_real = key[0] in self.record.real_channels
-            add_violations(key, self.check_real_output(*key) if is_real else self.check_output(*key))
+        broadcasts = {*self.history.units, *(key[:2] for key in self.readings)}
+        for key in sorted((*key, language) for key in broadcasts for language in LANGUAGES):
+            add_violations(key, self.check_readings(key))
+        for key in self.outputs:
+            add_violations(key, self.check_shared_video(key))
         add_violations("admission", self.check_admission())
-        add_violations("events", check_events(self.record, self.history))
-        add_violations("channel set", check_parameter_changes(self.record))
+        add_violations("events", check_events(self.record, self.history, self.broadcasts))
+        add_violations("channel set", check_parameter_changes(self.record, self.broadcasts))
         return violations
 
     def check_viewer(self, client: Client) -> Iterator[Violation]:
-        """Checks cursors, timestamp order and agreement with other viewers, across reconnects."""
+        """Checks timestamp order and agreement with other viewers, across reconnects and takeovers."""
         request = client.get_request()
         if not isinstance(request, WatchRequest):
             return
-        cursor = request.cursor
-        last_timestamps_us: dict[int, int] = {}
-        has_fragments = client.is_browser and client.channel in self.record.real_channels
-        # A hedge can start inside a live salvage, and then continues with the successor's output.
-        is_salvage = request.is_pinned and cursor is not None and cursor.next_bundle >= FIRST_SALVAGE_BUNDLE
-        outputs = self.salvages if is_salvage else self.fragment_outputs if has_fragments else self.outputs
-        live_salvages = self.fragment_salvages if has_fragments else self.live_salvages
+        yield from self.check_cursors(client, request)
         if client.is_browser:
             yield from check_descriptions(client, request.language)
-        for time, message in client.events:
-            if is_loss_reported(self.data_loss_times, client.channel, Event(time, message)):
-                message = EndOfStream()
-            if isinstance(message, WatchAccepted):
-                if cursor and message.cursor != cursor and (
-                        request.is_pinned or message.cursor.incarnation <= cursor.incarnation):
-                    yield Violation("wrong_cursor", f"accepted={message.cursor} expected={cursor}")
-                cursor = message.cursor
-            if cursor is None or not isinstance(message, (Bundle, EndOfStream, SalvageAvailable)):
-                continue
-            incarnation = self.salvaged_incarnations.get(cursor.incarnation, cursor.incarnation)
-            key = (client.channel, incarnation, request.language)
-            is_live_salvage = cursor.next_bundle >= FIRST_LIVE_SALVAGE_BUNDLE
-            if isinstance(message, SalvageAvailable):
-                self.announced_salvages.add(key)
-                if not is_salvage_justified(self.record, incarnation, time):
-                    yield Violation("unjustified_salvage", f"{cursor} {time=:.3f}")
-                continue
-            if isinstance(message, EndOfStream):
-                if is_salvage:
-                    continue
-                other_end = self.end_indexes.get(key, cursor.next_bundle)
-                if not is_live_salvage:
-                    self.end_indexes[key] = min(other_end, cursor.next_bundle)
-                # A lost leader may have released bundles that the last copy does not know to be committed.
-                if other_end != cursor.next_bundle and key not in self.announced_salvages:
-                    yield Violation("divergent_end", f"{cursor} {other_end=}")
-                # For a real channel, the encoder's frame count shows an early end.
-                if not (request.is_pinned or client.channel in self.record.real_channels
-                        or incarnation in self.history.ended_incarnations):
-                    yield Violation("early_end", f"{cursor} is in no incarnation that its publisher ended")
-                continue
+        has_fragments = client.is_browser and client.channel in self.record.real_channels
+        outputs = self.fragment_outputs if has_fragments else self.outputs
+        last_timestamps_us = dict(zip((VIDEO, AUDIO), request.last_timestamps_us))
+        deliveries = list(list_deliveries(client))
+        for _, generation, bundle, is_spliced in deliveries:
             self.counts["browser_bundles" if client.is_browser else "native_bundles"] += 1
-            if message.bundle_index != cursor.next_bundle:
-                yield Violation("wrong_cursor", f"bundle_index={message.bundle_index} expected={cursor}")
-            known_bundles = (live_salvages if is_live_salvage else outputs).setdefault(key, {})
-            if known_bundles.setdefault(message.bundle_index, message) != message:
+            self.counts["spliced_bundles"] += is_spliced
+            cursor = Cursor(generation, bundle.bundle_index)
+            known_bundles = outputs.setdefault((client.channel, generation, request.language), {})
+            if not is_spliced and known_bundles.setdefault(bundle.bundle_index, bundle) != bundle:
                 yield Violation("divergent_bundle", f"{cursor} differs from another viewer's")
-            for unit, _, _ in list_shown_units(message):
+            for unit, _, _ in list_shown_units(bundle):
                 previous_us = last_timestamps_us.get(unit.source)
                 if previous_us is not None and unit.timestamp_us <= previous_us:
                     yield Violation("timestamp_regression", f"{cursor} {unit[:4]} {previous_us=}")
                 last_timestamps_us[unit.source] = unit.timestamp_us
-            cursor = Cursor(cursor.incarnation, message.bundle_index + 1)
+        generations = list_generations(client)
+        is_to_end = isinstance(client.events[-1].message, EndOfStream)
+        if generations and (deliveries or is_to_end) and not has_fragments:
+            losses = [each for _, message in client.events if isinstance(message, UnitsLost)
+                      for each in message.ranges]
+            is_from_start = request.cursor is not None and request.cursor.next_bundle == 0
+            key = (client.channel, self.broadcasts[generations[0]], request.language)
+            self.readings.setdefault(key, []).append(
+                Reading(client.name, [each.bundle for each in deliveries], losses, is_from_start, is_to_end))
 
-    def check_bundles(self, channel: str, incarnation: int, language: str) -> Iterator[Violation]:
+    def check_cursors(self, client: Client, request: WatchRequest) -> Iterator[Violation]:
+        """Only a lossy takeover of the same broadcast moves a cursor."""
+        cursor = request.cursor
+        for _, message in client.events:
+            if isinstance(message, WatchAccepted):
+                generation = message.cursor.incarnation
+                if cursor and message.cursor != cursor and (
+                        generation <= cursor.incarnation
+                        or self.broadcasts[generation] != self.broadcasts[cursor.incarnation]):
+                    yield Violation("wrong_cursor", f"accepted={message.cursor} expected={cursor}")
+                cursor = message.cursor
+            elif cursor and isinstance(message, Bundle):
+                if message.bundle_index != cursor.next_bundle:
+                    yield Violation("wrong_cursor", f"bundle_index={message.bundle_index} expected={cursor}")
+                cursor = Cursor(cursor.incarnation, message.bundle_index + 1)
+            elif cursor and isinstance(message, EndOfStream):
+                key = (client.channel, cursor.incarnation, request.language)
+                if (other_end := self.end_indexes.setdefault(key, cursor.next_bundle)) != cursor.next_bundle:
+                    yield Violation("divergent_end", f"{cursor} {other_end=}")
+                # For a real channel, the encoder's frame count shows an early end.
+                if not (request.is_pinned or client.channel in self.record.real_channels
+                        or self.broadcasts[cursor.incarnation] in self.history.ended_incarnations):
+                    yield Violation("early_end", f"{cursor} is in no incarnation that its publisher ended")
+
+    def check_shared_video(self, key: OutputKey) -> Iterator[Violation]:
+        reference_bundles = self.outputs.get((*key[:2], LANGUAGES[0]), {})
+        for index, bundle in self.outputs[key].items():
+            if reference_bundles.get(index, bundle).video_frames != bundle.video_frames:
+                yield Violation("divergent_video", f"bundle {index} differs from language={LANGUAGES[0]}")
+
+    def check_readings(self, key: OutputKey) -> Iterator[Violation]:
+        """Checks one complete reading, and each other one that is not simply a part of it."""
+        readings = self.readings.get(key, [])
+        complete = next((each for each in reversed(readings) if each.is_from_start and each.is_to_end), None)
+        if complete is None:
+            yield Violation("incomplete_output", "no viewer has read it from its first bundle to its end")
+        offsets = {bundle.bundle_index: offset
+                   for offset, bundle in enumerate(complete.bundles if complete else [])}
+        for reading in readings:
+            if complete and reading is not complete and is_part(reading, complete, offsets):
+                continue
+            found = list(self.check_bundles(key, reading.bundles))
+            if key[0] not in self.record.real_channels:
+                found += self.check_output(key, reading)
+            elif reading is complete:
+                found += self.check_real_output(key, reading.bundles)
+            else:
+                found += (each for bundle in reading.bundles for each in check_marks(key[2], bundle))
+                for source in (VIDEO, AUDIO):
+                    found += check_sequences(list_units(reading.bundles, source),
+                                             len(self.list_sessions(key[0])), reading.is_from_start)
+            yield from (Violation(kind, f"{reading.name}: {evidence}") for kind, evidence in found)
+
+    def check_bundles(self, key: OutputKey, bundles: list[Bundle]) -> Iterator[Violation]:
         """The checks that need no knowledge of the source."""
-        key = (channel, incarnation, language)
-        bundles = self.outputs.get(key, {})
-        end_index = self.end_indexes.get(key)
-        if end_index is None or list(range(end_index)) != sorted(bundles)[
-                :end_index if key in self.announced_salvages else None]:
-            yield Violation("incomplete_output", f"{len(bundles)=} {end_index=}")
-        reference_bundles = self.outputs.get((channel, incarnation, LANGUAGES[0]), {})
+        channel, _, language = key
         last_epochs: dict[tuple[str, int], Epoch] = {}
         has_subtitles = channel in self.record.real_channels and language == TRANSLATED_LANGUAGE
         stage_counts = {"video": 1, language: 2, "captions": 3 if has_subtitles else 2}
-        for index, bundle in sorted(bundles.items()):
-            found: list[Violation] = []
-            if reference_bundles.get(index, bundle).video_frames != bundle.video_frames:
-                found.append(Violation("divergent_video", f"differs from language={LANGUAGES[0]}"))
-            found += check_skew(bundle)
+        for bundle in bundles:
+            found = list(check_skew(bundle))
             for track, output in list_track_units(bundle, language):
                 found += check_epochs(track, output, stage_counts[track], last_epochs)
-            yield from (Violation(kind, f"bundle {index}: {evidence}") for kind, evidence in found)
+            yield from (Violation(kind, f"bundle {bundle.bundle_index}: {text}") for kind, text in found)
 
-    def check_real_output(self, channel: str, incarnation: int, language: str) -> Iterator[Violation]:
-        output = self.outputs.get((channel, incarnation, language), {})
-        bundles = [output[index] for index in sorted(output)]
+    def list_sessions(self, channel: str) -> list[EncoderSession]:
+        return [session for session in self.record.encoder_sessions
+                if session.channel == channel] or [EncoderSession(channel, None)]
+
+    def check_real_output(self, key: OutputKey, bundles: list[Bundle]) -> Iterator[Violation]:
+        channel, broadcast, language = key
         frames, packets = list_units(bundles, VIDEO), list_units(bundles, AUDIO)
         content = media_decoder.decode_units(
             [unit for bundle in bundles for unit, _, _ in bundle.video_frames if unit.payload], packets)
-        incarnations = [key[1] for key in self.outputs if key[0] == channel]
-        sessions = [session for session in self.record.encoder_sessions if session.channel == channel]
-        lost = find_lost_incarnation(self.record, channel, incarnation)
-        yield from check_media_output(language, bundles, content, sessions or [EncoderSession(channel, None)],
-                                      incarnation == min(incarnations), incarnation == max(incarnations))
-        for client in self.record.viewers:
+        broadcasts = [each[1] for each in self.readings if each[0] == channel]
+        yield from check_media_output(language, bundles, content, self.list_sessions(channel),
+                                      broadcast == min(broadcasts), broadcast == max(broadcasts))
+        generations = sorted(each for each in self.broadcasts if self.broadcasts[each] == broadcast)
+        for generation, client in product(generations, self.record.viewers):
             request = client.get_request()
             if client.is_browser and request and request[:2] == (channel, language):
-                yield from check_fragments(client, incarnation, output, content)
-        root = f"/live/{channel}/{incarnation}/"
-        yield from self.hls.check_audio(f"{root}audio-{language}/", frames, lost)
-        if language == LANGUAGES[0]:
-            yield from self.hls.check_video(f"{root}video/", bundles, content, lost)
+                output = self.outputs.get((channel, generation, language), {})
+                yield from check_fragments(client, generation, output, content, generation != generations[-1])
+        yield from self.check_hls(key, generations, bundles, content)
         self.counts.update(real_units=len(frames) + len(packets), beeps=len(content.beep_times),
                            withheld_frames=len(frames) - len(content.pictures),
                            real_reference_frames=sum(bool(unit.payload) for bundle in bundles
                                                      for unit, _, _ in bundle.video_frames[:-1]))
 
-    def check_output(self, channel: str, incarnation: int, language: str) -> Iterator[Violation]:
-        key = (channel, incarnation, language)
-        bundles = self.outputs.get(key, {})
-        sent_units = self.history.units.get((channel, incarnation), {})
+    def check_hls(self, key: OutputKey, generations: list[int], bundles: list[Bundle],
+                  content: media_decoder.Content) -> Iterator[Violation]:
+        """Each generation has playlists of its own, up to the last frame that a viewer has got from it."""
+        channel, broadcast, language = key
+        end_us = float("-inf")
+        for generation in generations:
+            root = f"/live/{channel}/{generation}/"
+            start_us = end_us
+            if generation != broadcast:
+                start_us = max(end_us, min(self.hls.find_start_time_us(root), end_us + MAX_HLS_RESTART_US))
+            released = list(self.outputs.get((channel, generation, LANGUAGES[0]), {}).values())
+            end_us = float("inf") if generation == generations[-1] else max(
+                [end_us, *(frame.timestamp_us for frame in list_units(released, VIDEO))])
+            listed = [bundle for bundle in bundles for frame in bundle.video_frames[-1:]
+                      if start_us < frame.unit.timestamp_us <= end_us]
+            cut = find_cut(self.record, channel, broadcast, generation)
+            yield from self.hls.check_audio(f"{root}audio-{language}/", list_units(listed, VIDEO), cut)
+            if language == LANGUAGES[0]:
+                yield from self.hls.check_video(f"{root}video/", listed, content, cut)
+
+    def check_output(self, key: OutputKey, reading: Reading) -> Iterator[Violation]:
+        channel, broadcast, language = key
+        sent_units = self.history.units.get((channel, broadcast), {})
         occurrences: Counter[UnitKey] = Counter()
         caption_occurrences: Counter[UnitKey] = Counter()
         previous_frame: OutputUnit | None = None
-        for index, bundle in sorted(bundles.items()):
+        for bundle in reading.bundles:
             found: list[Violation] = []
             for frame in bundle.video_frames[-1:]:
-                found += check_frame(bundle, previous_frame, sent_units)
+                # A viewer that starts at a cursor has the earlier frames.
+                if previous_frame or reading.is_from_start:
+                    found += check_frame(bundle, previous_frame, sent_units)
                 previous_frame = frame
                 self.counts["duplicate_takeovers"] += len(bundle.video_frames) > 1 and not is_fallback(frame)
             occurrences.update(get_unit_key(output.unit) for output in list_shown_units(bundle))
@@ -219,45 +266,40 @@ class Checker:
                 # A caption has the key of its audio unit, and does not precede it.
                 caption_key = get_unit_key(caption.unit)
                 caption_occurrences[caption_key] += 1
-                if not occurrences[caption_key] or caption_occurrences[caption_key] > 1:
+                lacks_audio = reading.is_from_start and not occurrences[caption_key]
+                if lacks_audio or caption_occurrences[caption_key] > 1:
                     found.append(Violation("wrong_caption", f"{caption.unit[:6]} is repeated or lacks audio"))
             for track, output in list_track_units(bundle, language):
                 found += self.check_unit(track, channel, output, sent_units.get(get_unit_key(output.unit)))
-            yield from (Violation(kind, f"bundle {index}: {evidence}") for kind, evidence in found)
-        for bundle in [*self.salvages.get(key, {}).values(), *self.live_salvages.get(key, {}).values()]:
-            yield from self.check_salvage_bundle(channel, language, bundle, sent_units)
-        if key in self.announced_salvages:
-            occurrences = self.count_units_with_salvage(key)
-        lost_keys = self.list_lost_units(channel)
-        for unit_key, sent in sent_units.items():
-            self.counts["acknowledged_unit_checks"] += sent.outcome == ACKNOWLEDGED
-            if sent.outcome == ACKNOWLEDGED and not occurrences[unit_key] and unit_key not in lost_keys:
-                yield Violation("missing_unit", f"{sent.unit[:6]}")
-            if occurrences[unit_key] > 1:
-                yield Violation("duplicate_unit", f"{sent.unit[:6]} count={occurrences[unit_key]}")
+            yield from (Violation(kind, f"bundle {bundle.bundle_index}: {text}") for kind, text in found)
+        for source in (VIDEO, AUDIO):
+            units = {unit_key: sent for unit_key, sent in sent_units.items() if unit_key[0] == source}
+            yield from self.check_completeness(channel, reading, units, occurrences)
 
-    def list_lost_units(self, channel: str) -> set[UnitKey]:
+    def check_completeness(self, channel: str, reading: Reading, units: dict[UnitKey, SourceUnit],
+                           occurrences: Counter[UnitKey]) -> Iterator[Violation]:
+        """A unit may be missing only if the viewer was told, and the scenario has destroyed its disks."""
+        timestamps_us = {key: sent.unit.timestamp_us + sent.timestamp_offset_us for key, sent in units.items()
+                         if sent.outcome == ACKNOWLEDGED}
+        received_us = [timestamp_us for key, timestamp_us in timestamps_us.items() if occurrences[key]]
+        first_us = float("-inf") if reading.is_from_start else min(received_us, default=float("inf"))
+        last_us = float("inf") if reading.is_to_end else max(received_us, default=float("-inf"))
+        destroyed_keys = self.list_destroyed_units(channel) if reading.losses else set()
+        self.counts["acknowledged_unit_checks"] += len(received_us)
+        for key, sent in units.items():
+            if occurrences[key] > 1:
+                yield Violation("duplicate_unit", f"{sent.unit[:6]} count={occurrences[key]}")
+            if occurrences[key] or key not in timestamps_us or not first_us < timestamps_us[key] < last_us:
+                continue
+            if not any(source == key[0] and first <= timestamps_us[key] < end
+                       for source, first, end in reading.losses):
+                yield Violation("missing_unit", f"{sent.unit[:6]}")
+            elif key not in destroyed_keys:
+                yield Violation("needless_loss", f"{sent.unit[:6]}")
+
+    def list_destroyed_units(self, channel: str) -> set[UnitKey]:
         return {key for start, end in self.record.data_loss_intervals
                 for key, time in list_capture_times(self.record, channel).items() if start <= time <= end}
-
-    def count_units_with_salvage(self, key: tuple[str, int, str]) -> Counter[UnitKey]:
-        """For the viewer whose output ended first. It skips the timestamps of the salvage that it has."""
-        units = [unit for _, bundle in sorted(self.outputs.get(key, {}).items())[:self.end_indexes.get(key)]
-                 for unit, _, _ in list_shown_units(bundle)]
-        ends_us = {unit.source: unit.timestamp_us for unit in units}
-        salvaged = [unit for bundle in self.salvages.get(key, {}).values()
-                    for unit, _, _ in list_shown_units(bundle)
-                    if unit.timestamp_us > ends_us.get(unit.source, float("-inf"))]
-        self.counts["salvaged_units"] += len(salvaged)
-        return Counter(map(get_unit_key, units + salvaged))
-
-    def check_salvage_bundle(self, channel: str, language: str, bundle: Bundle,
-                             sent_units: dict[UnitKey, SourceUnit]) -> Iterator[Violation]:
-        yield from check_skew(bundle)
-        for track, output in list_track_units(bundle, language):
-            yield from self.check_unit(track, channel, output, sent_units.get(get_unit_key(output.unit)))
-            if output.fallback_reason != SALVAGE_REASON or set(output.epochs) != {FALLBACK_EPOCH}:
-                yield Violation("wrong_fallback_mark", f"salvage {track} {output.unit[:4]} {output[1:]}")
 
     def check_unit(self, track: str, channel: str, output: OutputUnit,
                    sent: SourceUnit | None) -> Iterator[Violation]:
@@ -323,6 +365,16 @@ class Checker:
                         for event in client.events)}
             if len(channels) > self.channel_capacity:
                 yield Violation("excess_admission", f"count={len(channels)} capacity={self.channel_capacity}")
+
+
+def is_part(reading: Reading, complete: Reading, offsets: dict[int, int]) -> bool:
+    """`offsets` maps the index of each bundle of `complete` to its position there."""
+    end = len(complete.bundles)
+    first = offsets.get(reading.bundles[0].bundle_index, end) if reading.bundles else end
+    if not reading.is_to_end:
+        end = first + len(reading.bundles)
+    part = complete.bundles[0 if reading.is_from_start else first:end]
+    return reading.bundles == part and not complete.losses
 
 
 def check_skew(bundle: Bundle) -> Iterator[Violation]:

@@ -10,8 +10,8 @@ from functools import cache
 
 from connections import CONNECTION_FAILURES, Connection, Endpoint, open_connection
 from protocol import (AUDIO, FALLBACK, KEYFRAME, UNIT_INTERVALS_US, VIDEO, Bundle, ClientMessage, Cursor,
-                      EndOfStream, Error, ErrorCode, Progress, PublishRequest, SalvageAvailable, SwitchServer,
-                      Unit, WatchAccepted, WatchRequest, compute_crc32c)
+                      EndOfStream, Error, ErrorCode, Progress, PublishRequest, SwitchServer, Unit,
+                      WatchAccepted, WatchRequest, compute_crc32c)
 from record import Client
 
 GOP_FRAME_COUNT = 30
@@ -100,6 +100,8 @@ class ReconnectingClient:
 
 
 class Publisher(ReconnectingClient):
+    """Keeps no acknowledged unit, like a client of release 0.4.0, so only ingests can replay them."""
+
     def __init__(self, client: Client, endpoints: list[Endpoint], seed: int, session_index: int) -> None:
         super().__init__(client, endpoints, seed)
         self.session_index = session_index
@@ -108,7 +110,6 @@ class Publisher(ReconnectingClient):
             self.request = self.request._replace(video_kbps=FULL_RATE_KBPS)
         if client.channel.startswith(LANES_PIPELINE):
             self.request = self.request._replace(pipeline=LANES_PIPELINE)
-        self.first_unsent = [0, 0]
         self.timestamp_offset_us = 0
         self.start_time: float | None = None
         self.end_time = float("inf")
@@ -145,7 +146,6 @@ class Publisher(ReconnectingClient):
                 return
             connection.send_message(unit)
             next_sequences[unit.source] += 1
-            self.first_unsent[unit.source] = max(self.first_unsent[unit.source], unit.sequence + 1)
 
     async def exchange_messages(self, connection: Connection) -> None:
         self.request = self.request._replace(attempt=self.request.attempt + 1)
@@ -160,8 +160,7 @@ class Publisher(ReconnectingClient):
                     self.is_finished = True
                     return
                 if message.incarnation is not None:
-                    self.request = self.request._replace(resumed_incarnation=message.incarnation,
-                                                         lost_incarnation=0)
+                    self.request = self.request._replace(resumed_incarnation=message.incarnation)
                     sender = asyncio.create_task(self.send_units(connection, list(message.next_sequences)))
                     self.senders.append(sender)
                 elif self.is_hedge_requested:
@@ -175,13 +174,7 @@ class Publisher(ReconnectingClient):
         self.handle_error(message)
 
     def handle_error(self, error: Error) -> None:
-        if error.code == ErrorCode.INCARNATION_LOST and self.request.resumed_incarnation:
-            for sender in self.senders:
-                sender.cancel()
-            self.request = self.request._replace(
-                resumed_incarnation=0, lost_incarnation=self.request.resumed_incarnation,
-                first_sequences=tuple(self.first_unsent), timestamp_offset_us=self.timestamp_offset_us)
-        elif error.code == ErrorCode.CAPACITY_EXHAUSTED:
+        if error.code == ErrorCode.CAPACITY_EXHAUSTED:
             self.is_finished |= self.client.may_be_refused or error.retry_after_us == 0
         else:
             self.is_finished |= error.code != ErrorCode.UNAVAILABLE
@@ -194,7 +187,7 @@ class Viewer(ReconnectingClient):
         self.request = request
         self.recorded_viewers = recorded_viewers
         self.tasks = tasks
-        self.has_salvage = False
+        self.has_passed_cut = False
         # The latest timestamp of a processed unit and of a fallback unit, for each source.
         self.processed_timestamps_us = [-1, -1]
         self.fallback_timestamps_us = [-1, -1]
@@ -205,7 +198,8 @@ class Viewer(ReconnectingClient):
     async def run_hedge(self) -> None:
         """Moves to the next edge once that accepts. The hedge is recorded as a viewer, so it is compared."""
         hedged_connection = self.connection
-        client = replace(self.client, name=f"{self.client.name}/hedge", is_abandoned=True, events=[])
+        client = replace(self.client, name=f"{self.client.name}/hedge", is_abandoned=True, events=[],
+                         has_passed_cut=self.has_passed_cut)
         self.recorded_viewers.append(client)
         with suppress(*CONNECTION_FAILURES):
             async with (asyncio.timeout(HEDGE_OVERLAP_S),
@@ -219,7 +213,9 @@ class Viewer(ReconnectingClient):
     def handle_bundle(self, bundle: Bundle) -> None:
         assert self.request.cursor is not None
         self.request = self.request._replace(
-            cursor=Cursor(self.request.cursor.incarnation, bundle.bundle_index + 1))
+            cursor=Cursor(self.request.cursor.incarnation, bundle.bundle_index + 1),
+            last_timestamps_us=tuple(outputs[-1].unit.timestamp_us if outputs else last for outputs, last
+                                     in zip(bundle.list_tracks(), self.request.last_timestamps_us)))
         for unit, _, _ in bundle.audio_packets + bundle.video_frames[-1:]:
             if unit.flags & FALLBACK:
                 self.fallback_timestamps_us[unit.source] = unit.timestamp_us
@@ -229,8 +225,9 @@ class Viewer(ReconnectingClient):
     async def exchange_messages(self, connection: Connection) -> None:
         connection.send_message(self.request)
         while not isinstance(message := await connection.receive_message(), (Error, EndOfStream)):
-            self.has_salvage |= isinstance(message, SalvageAvailable)
             if isinstance(message, WatchAccepted):
+                previous = self.request.cursor or message.cursor
+                self.has_passed_cut |= previous.incarnation != message.cursor.incarnation
                 self.request = self.request._replace(cursor=message.cursor)
             elif isinstance(message, Bundle):
                 self.handle_bundle(message)

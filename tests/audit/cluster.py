@@ -14,7 +14,6 @@ from typing import Any
 
 from connections import Endpoint
 from credentials import Credentials
-from record import Outage
 from shim import CONNECTED, Shim, list_missing_effects
 
 NODE_DOWN_TIMEOUT_S = 30
@@ -47,7 +46,7 @@ class Node:
         self.command = [*command, "--name", name, "--data-directory", str(self.data_directory)]
         self.process: subprocess.Popen[bytes] | None = None
         self.shim: Shim | None = None
-        self.outages: list[Outage] = []
+        self.kill_time = 0.0
 
     def load_shim(self, can_lose_power: bool = True) -> None:
         peer_port = int(self.command[self.command.index("--listen") + 1].rpartition(":")[2])
@@ -56,8 +55,6 @@ class Node:
 
     def start_process(self) -> None:
         assert self.process is None, self.name
-        if self.outages:
-            self.outages[-1].end = time.monotonic()
         with self.log_path.open("ab") as log:
             # setpriv ends the node even if this program is killed.
             self.process = subprocess.Popen(["setpriv", "--pdeathsig", "KILL", *self.command], stdout=log,
@@ -72,7 +69,7 @@ class Node:
         self.send_signal(signal.SIGKILL)
         process, self.process = self.process, None
         if process:
-            self.outages.append(Outage(self.name, time.monotonic(), time.monotonic()))
+            self.kill_time = time.monotonic()
             await asyncio.to_thread(process.wait)
 
     async def cut_power(self) -> int:
@@ -97,16 +94,12 @@ class Node:
         self.send_signal(signal.SIGCONT)
 
     async def erase_data(self) -> None:
-        self.outages[-1].is_erased = True
-        await self.remove_data_directory()
-
-    async def remove_data_directory(self) -> None:
         await asyncio.to_thread(shutil.rmtree, self.data_directory)
         if self.shim:
             self.shim.clear_undo_logs()
 
     async def restore_snapshot(self) -> None:
-        await self.remove_data_directory()
+        await self.erase_data()
         self.snapshot_directory.rename(self.data_directory)
 
 

@@ -67,7 +67,9 @@ class BrowserConnection(Connection):
 
     def encode_request(self, message: ClientMessage) -> bytes:
         assert isinstance(message, WatchRequest) and not message.is_pinned
+        timestamps = zip(("last_frame_us", "last_packet_us", "last_caption_us"), message.last_timestamps_us)
         query = urlencode({"language": message.language, "redirect_count": 255,
+                           **{name: value for name, value in timestamps if value is not None},
                            **(message.cursor._asdict() if message.cursor else {})})
         self.websocket = WSConnection(ConnectionType.CLIENT)
         return self.websocket.send(

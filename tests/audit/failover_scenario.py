@@ -1,12 +1,11 @@
 """Lanes and duplicates while a leader and a lease holder fail together, and then the loss of two disks."""
 
 import asyncio
-import time
 
 from admin_clients import change_parameters
 from clients import LANES_PIPELINE
 from cluster import CONFIG, Node
-from protocol import FIRST_SALVAGE_BUNDLE, LANGUAGES, VIDEO, Cursor, WatchRequest
+from protocol import VIDEO
 from scenario import PROGRESS_TIMEOUT_S, Scenario
 
 # Without a spare merger, no repair can replace a replica between the losses of the two disks.
@@ -66,18 +65,11 @@ class FailoverScenario(Scenario):
         await first.kill_process()
         await self.wait_for_processed_output()
         self.log_step(f"lose the disk of {second.name}")
-        self.record.double_disk_loss_time = time.monotonic()
         await second.kill_process()
-        incarnations = {name: self.publishers[name].request.resumed_incarnation for name in self.channels}
         for node in (first, second):
             self.cluster.create_successor("merger", node).start_process()
         await self.wait_for_processed_output()
-        self.log_step("read the salvage while the two mergers are only away")
-        viewers = [self.start_viewer(WatchRequest(channel, LANGUAGES[0],
-                                                  Cursor(incarnation, FIRST_SALVAGE_BUNDLE), True))
-                   for channel, incarnation in incarnations.items()]
-        await self.wait_until_empty("salvage", lambda: [
-            viewer.client.name for viewer in viewers if min(viewer.fallback_timestamps_us) < 0])
+        await self.read_live_outputs()
         await self.cluster.remove_nodes(self.cluster.replaced_nodes)
 
     async def run_steps(self, round_count: int) -> None:

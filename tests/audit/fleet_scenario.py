@@ -8,6 +8,7 @@ import time
 from admin_clients import change_parameters
 from clients import FULL_RATE_PREFIX
 from cluster import Node
+from generations import list_generations
 from protocol import LANGUAGES, Cursor, WatchRequest
 from record import Interval
 from scenario import PROGRESS_TIMEOUT_S, Scenario
@@ -51,8 +52,8 @@ class FleetScenario(Scenario):
 
     def list_incarnations(self) -> list[tuple[str, int]]:
         """Returns those that lasted too briefly for follow_incarnations."""
-        followed = {viewer.request.cursor.incarnation for viewer in self.viewers
-                    if viewer.request.is_pinned and viewer.request.cursor}
+        followed = {list_generations(viewer.client)[0] for viewer in self.viewers
+                    if viewer.request.is_pinned and viewer.client.events}
         return [each for each in super().list_incarnations() if each[1] not in followed]
 
     async def run_load(self, duration_s: float) -> int:
@@ -126,8 +127,8 @@ class FleetScenario(Scenario):
         for _ in range(round_count):
             await self.churn_mergers()
         stop_request.set()
-        # A log with one replaced and one restarted replica waits for this. The load has ended, and waits
-        # only 15 s for such a log, so the removal cannot follow the last faults of the other roles.
+        # The load has ended, and waits only 15 s for its logs, so this removal cannot follow the last faults
+        # of the other roles.
         mergers = [node for node in self.cluster.replaced_nodes if node.name.startswith("merger")]
         await asyncio.gather(self.cluster.remove_nodes(mergers), *churns)
         self.record.continuous_intervals.append(Interval(start, time.monotonic()))

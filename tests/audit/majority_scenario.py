@@ -3,9 +3,7 @@
 import asyncio
 import time
 
-from clients import Viewer
 from cluster import Node
-from protocol import FIRST_SALVAGE_BUNDLE, LANGUAGES, Cursor, WatchRequest
 from record import Interval
 from scenario import PROGRESS_TIMEOUT_S, Scenario
 from shim import TWO_WAY
@@ -49,7 +47,6 @@ class MajorityScenario(Scenario):
     async def lose_majority(self, loses_survivor: bool) -> None:
         """The survivor is in every quorum after the first partition, so it has every acknowledged unit."""
         *lost_nodes, survivor = await self.select_replicas()
-        self.record.double_disk_loss_time = min(self.record.double_disk_loss_time, time.monotonic())
         for node in lost_nodes:
             self.log_step(f"partition {node.name} permanently")
             node.set_partition_mode(TWO_WAY)
@@ -68,22 +65,6 @@ class MajorityScenario(Scenario):
         await self.cluster.remove_nodes(self.cluster.replaced_nodes)
         await self.wait_for_processed_output()
 
-    async def read_outputs(self, requests: list[WatchRequest]) -> list[Viewer]:
-        viewers = [self.start_viewer(request) for request in requests]
-        await self.wait_until_empty("end of stream", lambda: [
-            viewer.client.name for viewer in viewers if not viewer.is_finished])
-        return viewers
-
-    async def read_replaced_incarnations(self) -> None:
-        self.log_step("read the replaced incarnations")
-        viewers = await self.read_outputs([
-            WatchRequest(channel, language, Cursor(incarnation, 0), True)
-            for channel, incarnation in self.list_incarnations() for language in LANGUAGES
-            if incarnation != self.publishers[channel].request.resumed_incarnation])
-        await self.read_outputs([
-            viewer.request._replace(cursor=Cursor(viewer.request.cursor.incarnation, FIRST_SALVAGE_BUNDLE))
-            for viewer in viewers if viewer.has_salvage and viewer.request.cursor])
-
     async def run_steps(self, round_count: int) -> None:
         for node in self.cluster.list_nodes():
             node.load_shim()
@@ -92,6 +73,6 @@ class MajorityScenario(Scenario):
             for action in self.random.sample(("pause", "kill", "partition", "power_loss"), 4):
                 await self.fail_majority_and_coordinator(action)
         await self.lose_majority(loses_survivor=False)
-        await self.read_replaced_incarnations()
+        await self.read_live_outputs()
         await self.lose_majority(loses_survivor=True)
         await self.read_all_outputs()

@@ -48,7 +48,7 @@ def decode_video(data: bytes, input_format: str) -> tuple[list[int], list[int], 
 def decode_audio(data: bytes, input_format: str) -> tuple[list[float], float, int, list[str]]:
     """Returns the start of each beep and the end in seconds, the sample rate, and the decoder's errors."""
     band_pass = f"bandpass=f={BEEP_FREQUENCY_HZ}:t=h:w=600,"
-    # silencedetect prints six significant digits, and a successor's timeline may start after months.
+    # silencedetect prints six significant digits, and a restarted encoder may continue after months.
     _, log, errors = run_ffmpeg(
         data, input_format, f"-af ashowinfo,asetpts=PTS-STARTPTS,apad=pad_dur={PADDING_DURATION_S},"
                             f"{band_pass * 3}silencedetect=n=-44dB:d=0.02 -f null")

@@ -6,8 +6,9 @@ from collections.abc import Sequence
 
 from clients import POPULAR_CHANNEL, Viewer
 from cluster import Cluster
+from generations import list_generations
 from media_clients import Encoder, HlsFollower
-from protocol import AUDIO, FIRST_SALVAGE_BUNDLE, LANGUAGES, VIDEO, WatchAccepted, WatchRequest
+from protocol import AUDIO, LANGUAGES, VIDEO, WatchRequest
 from record import Interval, QuorumLoss, Record, TimedFault
 from scenario import OUTAGE_DURATION_S, PARTITION_MODES, POOLS, PROGRESS_TIMEOUT_S, Scenario
 
@@ -55,11 +56,10 @@ class MediaScenario(Scenario):
 
     async def lose_real_quorum(self) -> None:
         """Keeps two replicas of a real channel down beyond the quorum timeout."""
-        cursor = self.random.choice(self.media_viewers).request.cursor
-        assert cursor
+        broadcast = list_generations(self.random.choice(self.media_viewers).client)[0]
         async with asyncio.timeout(PROGRESS_TIMEOUT_S):
-            replica_sets = await self.cluster.get_replica_sets(cursor.incarnation)
-        nodes = replica_sets[cursor.incarnation][:2]
+            replica_sets = await self.cluster.get_replica_sets(broadcast)
+        nodes = replica_sets[broadcast][:2]
         start = time.monotonic()
         await self.inject_fault("kill", nodes, OUTAGE_DURATION_S)
         await self.wait_for_processed_output()
@@ -73,7 +73,7 @@ class MediaScenario(Scenario):
         incarnations = self.list_incarnations()
         await super().overlap_faults(action, all_mergers)
         if all_mergers and action in ("kill", "power_loss"):
-            start = max(node.outages[-1].start for node in self.cluster.nodes["merger"])
+            start = max(node.kill_time for node in self.cluster.nodes["merger"])
             self.record.quorum_losses += [QuorumLoss(incarnation, Interval(start, time.monotonic()))
                                           for _, incarnation in incarnations]
 
@@ -89,9 +89,7 @@ class MediaScenario(Scenario):
 
     def list_incarnations(self) -> list[tuple[str, int]]:
         return sorted({*super().list_incarnations(), *(
-            (viewer.client.channel, message.cursor.incarnation) for viewer in self.media_viewers
-            for _, message in viewer.client.events
-            if isinstance(message, WatchAccepted) and message.cursor.next_bundle < FIRST_SALVAGE_BUNDLE)})
+            (each.client.channel, list_generations(each.client)[0]) for each in self.media_viewers)})
 
     async def run_steps(self, round_count: int) -> None:
         """With `round_count` zero, only a few faults and no time limits: the short run for a busy machine."""

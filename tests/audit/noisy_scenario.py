@@ -22,7 +22,7 @@ AVOIDED_GROUPS = ("merger", "video", "audio")
 FAULT_COUNT = 3
 # A merger's channels have three voters again after 3 s.
 FAULT_INTERVAL_S = 4.5
-# Below the quorum timeout, so that the incarnation is still live when its replicas return.
+# Below the repair delay, so that the third replica is still a voter when the others fail.
 ISOLATION_DURATION_S = 0.6
 # A unit reaches its third replica within this time.
 REPLICATION_DELAY_S = 0.2

@@ -14,9 +14,6 @@ UNIT_INTERVALS_US = (33_333, 20_000)
 LANGUAGES = ("es", "fr", "de", "ja")
 FRAME_HEADER = struct.Struct("<IHH")
 HEARTBEAT_FRAME = FRAME_HEADER.pack(0, 1, 2)
-FIRST_SALVAGE_BUNDLE = 1 << 48
-FIRST_LIVE_SALVAGE_BUNDLE = 3 << 47
-SALVAGE_REASON = 4
 
 Epoch = tuple[int, int]
 FALLBACK_EPOCH: Epoch = (0, 0)
@@ -35,7 +32,6 @@ class ErrorCode(IntEnum):
     UNKNOWN_CHANNEL = 11
     UNKNOWN_LANGUAGE = 12
     REPLACED = 13
-    INCARNATION_LOST = 15
     CURSOR_EXPIRED = 16
     TOO_SLOW = 17
 
@@ -83,7 +79,6 @@ class PublishRequest(NamedTuple):
     resumed_incarnation: int = 0
     first_sequences: tuple[int, ...] = (0, 0)
     timestamp_offset_us: int = 0
-    lost_incarnation: int = 0
     video_kbps: int = 300
     pipeline: str = "synthetic"
     token: str = ""
@@ -104,6 +99,8 @@ class WatchRequest(NamedTuple):
     language: str
     cursor: Cursor | None = None
     is_pinned: bool = False
+    # Of the last frame, packet and caption.
+    last_timestamps_us: tuple[int | None, ...] = (None, None, None)
 
 
 class WatchAccepted(NamedTuple):
@@ -118,15 +115,24 @@ class Bundle(NamedTuple):
     captions: tuple[OutputUnit, ...]
     video_frames: tuple[OutputUnit, ...]
 
+    def list_tracks(self) -> tuple[tuple[OutputUnit, ...], ...]:
+        """Returns the frame that is shown, the packets and the captions."""
+        return self.video_frames[-1:], self.audio_packets, self.captions
+
 
 @dataclass(frozen=True)
 class EndOfStream:
     """PublishEnd or WatchEnded, depending on the direction."""
 
 
-@dataclass(frozen=True)
-class SalvageAvailable:
-    pass
+class LostRange(NamedTuple):
+    source: int
+    first_timestamp_us: int
+    end_timestamp_us: int
+
+
+class UnitsLost(NamedTuple):
+    ranges: tuple[LostRange, ...]
 
 
 class SwitchServer(NamedTuple):
@@ -170,7 +176,7 @@ class VideoFiller(NamedTuple):
 
 
 ClientMessage = PublishRequest | WatchRequest | Unit | EndOfStream | bytes
-ServerMessage = (Error | Progress | WatchAccepted | Bundle | EndOfStream | SalvageAvailable | SwitchServer
+ServerMessage = (Error | Progress | WatchAccepted | Bundle | EndOfStream | UnitsLost | SwitchServer
                  | ServerBusy | ChannelSuspension | ChannelDescription | OutputDelays | TrackHeader
                  | VideoFiller | BundlesSkipped)
 
@@ -214,13 +220,14 @@ def encode_message(message: ClientMessage) -> bytes:
                 struct.pack("<qIqIq", UNIT_INTERVALS_US[VIDEO], message.video_kbps, UNIT_INTERVALS_US[AUDIO],
                             64, 0), encode_bytes(message.token.encode()),
                 struct.pack("<QIQQQqQ", message.session_id, message.attempt, message.resumed_incarnation,
-                            *message.first_sequences, message.timestamp_offset_us,
-                            message.lost_incarnation)]))
+                            *message.first_sequences, message.timestamp_offset_us, 0)]))
         case WatchRequest():
             return encode_frame(20, b"".join([
                 encode_bytes(message.channel.encode()), encode_bytes(message.language.encode()), empty,
                 b"\0" if message.cursor is None else struct.pack("<BQQ", 1, *message.cursor),
-                struct.pack("<?B", message.is_pinned, 255)]))
+                struct.pack("<?BBB", message.is_pinned, 255, 0, 0),
+                *(b"\0" if each is None else struct.pack("<Bq", 1, each)
+                  for each in message.last_timestamps_us)]))
         case Unit():
             return encode_frame(12, struct.pack("<BBQqiII", *message[:-1]) + encode_bytes(message.payload))
         case EndOfStream():
@@ -292,8 +299,6 @@ def decode_message(frame: bytes) -> ServerMessage | None:
                              reader.read_output_units(), reader.read_output_units())
         case 1, 23:
             message = EndOfStream()
-        case 1, 24:
-            message = SalvageAvailable()
         case 1, 26:
             message = BundlesSkipped(*reader.read_fields("<QQ"))
         case 1, 29:
@@ -312,6 +317,9 @@ def decode_message(frame: bytes) -> ServerMessage | None:
             message = VideoFiller(reader.read_bytes())
         case 1, 34:
             message = OutputDelays(tuple(reader.read_integer() for _ in range(reader.read_integer())))
+        case 1, 43:
+            message = UnitsLost(tuple(LostRange(*reader.read_fields("<Bqq"))
+                                      for _ in range(reader.read_integer())))
         case _:
             raise ValueError(f"undocumented frame: {version=} {message_type=}")
     if not reader.offset == body_size == len(reader.body):

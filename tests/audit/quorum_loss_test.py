@@ -10,9 +10,7 @@ from media_checker_test import (CHANNEL, DATE_RANGE, FRAGMENT_FORMAT, FRAME_COUN
                                 WITHHELD_INDEX, encode_audio, encode_video, make_bundles, make_output,
                                 make_record, make_viewer, replace_file)
 from media_decoder import BLACK_INDEX, Content
-from protocol import (LANGUAGES, REPEATED, VIDEO, WITHHELD, Bundle, Cursor, SalvageAvailable, WatchAccepted,
-                      WatchRequest)
-from quorum_loss import find_lost_incarnation
+from protocol import LANGUAGES, REPEATED, VIDEO, WITHHELD, Bundle, Cursor, WatchAccepted, WatchRequest
 from record import Client, Event, Interval, QuorumLoss, Record
 
 OUTAGE = Interval(10, 20)
@@ -21,7 +19,7 @@ END_TAG = "#EXT-X-ENDLIST\n"
 EARLIEST_END_COUNT = 45
 
 
-def make_lost_record(released_count: int = EARLIEST_END_COUNT, successor_time: float = 16,
+def make_lost_record(released_count: int = EARLIEST_END_COUNT, cut_time: float = 16,
                      playlist: str = PLAYLIST + END_TAG) -> Record:
     """Viewers get `released_count` frames before the outage, and the others after the replacement."""
     record = make_record()
@@ -30,10 +28,10 @@ def make_lost_record(released_count: int = EARLIEST_END_COUNT, successor_time: f
             Event(OUTAGE.end, message) if isinstance(message, Bundle)
             and message.bundle_index >= released_count else Event(time, message)
             for time, message in client.events]
-    successor = Cursor(START.incarnation + 1, 0)
-    record.viewers.append(Client("successor", CHANNEL, [
-        Event(successor_time, WatchRequest(CHANNEL, LANGUAGES[0])),
-        Event(successor_time, WatchAccepted(successor))], is_abandoned=True))
+    next_generation = Cursor(START.incarnation + 1, 0)
+    record.viewers.append(Client("next_generation", CHANNEL, [
+        Event(cut_time, WatchRequest(CHANNEL, LANGUAGES[0], START)),
+        Event(cut_time, WatchAccepted(next_generation))], is_abandoned=True))
     record.quorum_losses.append(QuorumLoss(START.incarnation, OUTAGE))
     for rendition in ("video", "audio-ja"):
         replace_file(record, f"{rendition}/playlist.m3u8", playlist.encode())
@@ -61,24 +59,16 @@ class HlsTruncationTest(unittest.TestCase):
         self.assertEqual(find_violation_kinds(truncate_audio(truncate_video(record, 45), 1.48)), set())
 
     def test_requires_evidence_of_quorum_loss(self) -> None:
-        without_loss, other_loss, without_successor = (make_lost_record() for _ in range(3))
+        without_loss, other_loss, without_cut = (make_lost_record() for _ in range(3))
         without_loss.quorum_losses.clear()
         other_loss.quorum_losses = [QuorumLoss(START.incarnation - 1, OUTAGE)]
-        without_successor.viewers.pop()
-        for index, record in enumerate((without_loss, other_loss, without_successor,
-                                        make_lost_record(successor_time=10.6),
-                                        make_lost_record(successor_time=20.1))):
+        without_cut.viewers.pop()
+        for index, record in enumerate((without_loss, other_loss, without_cut,
+                                        make_lost_record(cut_time=10.05),
+                                        make_lost_record(cut_time=20.1))):
             with self.subTest(index=index):
                 self.assertEqual(find_violation_kinds(truncate_audio(truncate_video(record, 45), 1.48)),
                                  {"hls_wrong_picture", "content_skew"})
-
-    def test_takes_only_justified_salvage_for_quorum_loss(self) -> None:
-        for loss_time, has_salvage, is_lost in ((15, True, True), (17, True, False), (15, False, False)):
-            record = make_lost_record()
-            record.quorum_losses.clear()
-            record.double_disk_loss_time = loss_time
-            record.viewers[0].events[-1:-1] = [Event(OUTAGE.end, SalvageAvailable())] * has_salvage
-            self.assertEqual(find_lost_incarnation(record, CHANNEL, START.incarnation) is not None, is_lost)
 
     def test_rejects_absent_output_that_was_released(self) -> None:
         self.assertEqual(find_violation_kinds(truncate_video(make_lost_record(61), 60)),

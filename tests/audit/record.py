@@ -25,6 +25,8 @@ class Client:
     may_be_refused: bool = False
     is_abandoned: bool = False
     is_browser: bool = False
+    # Its first request continues a viewer that has been in more than one generation.
+    has_passed_cut: bool = False
 
     def get_request(self) -> PublishRequest | WatchRequest | None:
         message = self.events[0].message if self.events else None
@@ -58,24 +60,6 @@ class QuorumLoss(NamedTuple):
 
     incarnation: int
     interval: Interval
-
-
-@dataclass
-class Outage:
-    """From a node's kill until its next start. Without a next start, `end` equals `start`."""
-
-    name: str
-    start: float
-    end: float
-    is_erased: bool = False
-
-
-class Placement(NamedTuple):
-    """The replicas that `channel list` showed from `time` on, including the retiring ones."""
-
-    time: float
-    incarnation: int
-    mergers: frozenset[str]
 
 
 class EncoderSession(NamedTuple):
@@ -115,15 +99,12 @@ class Record:
     shortages: list[Shortage] = field(default_factory=list)
     # From the highest channel to the lowest.
     channel_order: list[str] = field(default_factory=list)
-    # Both disks of the units that were captured in these may have been lost or rolled back.
+    # Both disks of the units that were captured in these may have been lost, so UnitsLost may name them.
     data_loss_intervals: list[Interval] = field(default_factory=list)
     client_stalls: list[Interval] = field(default_factory=list)
     real_channels: set[str] = field(default_factory=set)
     encoder_sessions: list[EncoderSession] = field(default_factory=list)
     http_responses: list[HttpResponse] = field(default_factory=list)
-    outages: list[Outage] = field(default_factory=list)
-    placements: list[Placement] = field(default_factory=list)
-    double_disk_loss_time: float = float("inf")
     parameter_changes: list[ParameterChange] = field(default_factory=list)
     # What a cursor returned during the faults, and what a new one returns after them.
     followed_events: list[ClusterEvent] = field(default_factory=list)

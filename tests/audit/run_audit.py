@@ -42,8 +42,6 @@ async def run_scenario(scenario_class: type[Scenario], cluster: Cluster, record:
         cluster.check_processes()
         cluster.check_fault_effects()
     finally:
-        record.outages = [outage for node in cluster.list_nodes() + cluster.replaced_nodes
-                          for outage in node.outages]
         await asyncio.gather(*(node.kill_process() for node in cluster.list_nodes()))
 
 
@@ -54,7 +52,8 @@ def report_violations(record: Record) -> int:
         kinds[kind] += 1
         if kinds[kind] <= EXAMPLES_PER_KIND:
             print(f"VIOLATION {kind}: {evidence}")
-    print(f"incarnation_count={len({key[:2] for key in checker.outputs})} {dict(checker.counts)}")
+    print(f"broadcast_count={len(set(checker.broadcasts.values()))} "
+          f"generation_count={len(checker.broadcasts)} {dict(checker.counts)}")
     print(f"encoder_session_count={len(record.encoder_sessions)} hls_file_count={len(checker.hls.files)} "
           f"http_statuses={dict(Counter(response.status for response in record.http_responses))}")
     print(f"event_count={len(record.followed_events)} parameter_change_count={len(record.parameter_changes)} "

@@ -6,12 +6,12 @@ import signal
 import time
 from collections.abc import Callable, Coroutine, Sequence
 
-from admin_clients import follow_placements, read_events
+from admin_clients import read_events
 from clients import Publisher, Viewer, make_unit, send_invalid_input
 from cluster import CHANNEL_CAPACITY, Cluster, Node
 from connections import Endpoint
-from protocol import (AUDIO, FIRST_SALVAGE_BUNDLE, FRAME_HEADER, LANGUAGES, VIDEO, ClientMessage, Cursor,
-                      Error, ErrorCode, Progress, PublishRequest, WatchRequest, encode_frame, encode_message)
+from protocol import (AUDIO, FRAME_HEADER, LANGUAGES, VIDEO, ClientMessage, Cursor, Error, ErrorCode,
+                      Progress, PublishRequest, WatchRequest, encode_frame, encode_message)
 from record import Client, Interval, Record, TimedFault
 from shim import CONNECTED, ONE_WAY, TWO_WAY
 
@@ -220,8 +220,8 @@ class Scenario:
         self.start_publisher(takeover_channel)
         assert viewer.request.cursor
         incarnation, next_bundle = viewer.request.cursor
-        self.start_viewer(viewer.request._replace(
-            cursor=Cursor(incarnation, int(next_bundle * cursor_fraction)), is_pinned=True))
+        self.start_viewer(WatchRequest(viewer.request.channel, viewer.request.language,
+                                       Cursor(incarnation, int(next_bundle * cursor_fraction)), True))
 
     async def overlap_faults(self, action: str, all_mergers: bool) -> None:
         """Applies `action` to every role at nearly the same time, while clients reconnect and take over."""
@@ -243,12 +243,12 @@ class Scenario:
     async def lose_quorum(self) -> None:
         """Keeps two replicas of a channel down beyond the quorum timeout, while other encoders restart.
 
-        That channel must continue on a new incarnation, unless too few mergers are left to tell an outage
-        of the whole cluster from it. An attempt is void if a repair had just moved one of the two replicas.
+        A takeover must continue that channel, unless too few mergers are left to tell an outage of the
+        whole cluster from it. An attempt is void if a repair had just moved one of the two replicas.
         """
         channel, *restarted_channels = self.random.sample(self.channels, 3)
-        publisher = self.publishers[channel]
-        incarnation = publisher.request.resumed_incarnation
+        incarnation = self.publishers[channel].request.resumed_incarnation
+        event_count = len(self.record.followed_events)
         for _ in range(OUTAGE_ATTEMPT_COUNT):
             async with asyncio.timeout(PROGRESS_TIMEOUT_S):
                 nodes = (await self.cluster.get_replica_sets(incarnation))[incarnation][:2]
@@ -263,10 +263,12 @@ class Scenario:
                 self.start_publisher(restarted_channel)
             await outage
             await self.wait_for_processed_output()
-            if len(self.cluster.nodes["merger"]) == 3 or publisher.request.resumed_incarnation > incarnation:
+            if len(self.cluster.nodes["merger"]) == 3 or any(
+                    (event["type"], event.get("incarnation")) == ("channel.continued", incarnation)
+                    for event in self.record.followed_events[event_count:]):
                 return
             if not had_moved:
-                raise RuntimeError(f"no new incarnation after the loss of two replicas: {channel=}")
+                raise RuntimeError(f"no takeover after the loss of two replicas: {channel=}")
         raise RuntimeError(f"a replica moved before each of {OUTAGE_ATTEMPT_COUNT} outages: {channel=}")
 
     async def fail_nodes_without_coordinators(self) -> None:
@@ -311,6 +313,17 @@ class Scenario:
         self.start_viewer(WatchRequest("reused", "es", Cursor(first.request.resumed_incarnation, 0)))
         second.end_stream()
 
+    async def read_live_outputs(self) -> None:
+        """Reads each channel from its first bundle in every language, up to a unit that is captured now."""
+        self.log_step("read the live channels from their start")
+        viewers = [self.start_viewer(WatchRequest(channel, language, Cursor(incarnation, 0), True))
+                   for channel in self.channels for language in LANGUAGES
+                   for incarnation in [self.publishers[channel].request.resumed_incarnation]]
+        targets_us = {name: self.publishers[name].get_output_timestamp_us() for name in self.channels}
+        await self.wait_until_empty("retained output", lambda: [
+            viewer.client.name for viewer in viewers
+            if min(viewer.processed_timestamps_us) < targets_us[viewer.client.channel]])
+
     async def read_all_outputs(self) -> None:
         """Ends the streams, then reads each incarnation from its first bundle in every language."""
         self.log_step("end the streams and read every output")
@@ -319,11 +332,6 @@ class Scenario:
         for channel, incarnation in self.list_incarnations():
             for language in LANGUAGES:
                 self.start_viewer(WatchRequest(channel, language, Cursor(incarnation, 0), True))
-        await self.wait_for_clients()
-        for request in {viewer.request for viewer in self.viewers if viewer.has_salvage}:
-            assert request.cursor
-            self.start_viewer(request._replace(
-                cursor=Cursor(request.cursor.incarnation, FIRST_SALVAGE_BUNDLE), is_pinned=True))
         await self.wait_for_clients()
 
     async def wait_for_clients(self) -> None:
@@ -347,9 +355,7 @@ class Scenario:
 
         endpoints = self.cluster.list_endpoints(self.cluster.admin_ports)
         follower = self.tasks.create_task(read_events(endpoints, self.record.followed_events, True))
-        sampler = self.tasks.create_task(follow_placements(endpoints, self.record.placements))
         await self.run_steps(round_count)
-        sampler.cancel()
         await self.wait_until_empty("channel.ended event", list_channels_without_end_event)
         follower.cancel()
         self.record.final_events = []

@@ -1,4 +1,4 @@
-set(fixed_cases silent_source_loses_carried_units tls_half_close_truncates_response deposed_leader_loses_carried_units)
+set(fixed_cases silent_source_loses_units tls_half_close_truncates_response deposed_leader_loses_units)
 
 file(GLOB case_paths CONFIGURE_DEPENDS cases/*.py)
 foreach(path IN LISTS case_paths)

@@ -1,4 +1,4 @@
-"""Publishers and viewers that follow docs/integrating/protocol.md, and the record of one channel name."""
+"""Publishers and viewers of release 0.4.0, and the record of one channel name."""
 
 import asyncio
 import itertools
@@ -17,7 +17,6 @@ from wire import (
     BUNDLES_SKIPPED,
     Connection,
     ERROR,
-    FIRST_SALVAGE_BUNDLE,
     HEARTBEAT,
     KEYFRAME,
     PUBLISH_ACCEPTED,
@@ -29,7 +28,6 @@ from wire import (
     PUBLISH_UNIT,
     PUBLISH_WAITING,
     RENDITION_CHANGE,
-    SALVAGE_AVAILABLE,
     SUSPENSION,
     SWITCH_SERVER,
     UNIT,
@@ -387,12 +385,12 @@ class Publisher(ReconnectingClient):
 
 
 class Viewer(ReconnectingClient):
-    """`kind` is live, recorder (pinned, from bundle 0), replay (an old cursor), salvage or adaptive."""
+    """`kind` is live, recorder (pinned, from bundle 0), replay (an old cursor) or adaptive."""
 
     def __init__(self, record, addresses, kind, language, cursor=None, is_pinned=False, read_rate=None):
         super().__init__(record, addresses, kind)
         self.kind, self.language, self.cursor, self.is_pinned = kind, language, cursor, is_pinned
-        self.read_rate, self.rendition, self.has_salvage = read_rate, 255, False
+        self.read_rate, self.rendition = read_rate, 255
         self.receive_buffer_size = 16384 if read_rate else 0
         self.can_hedge &= kind != "adaptive"
         self.has_failed_connection = False
@@ -468,9 +466,6 @@ class Viewer(ReconnectingClient):
             self.start_hedge(decode_string(body, 0)[0])
         elif message_type == SUSPENSION:
             self.add_event("suspension", decode_string(body, 0)[0])
-        elif message_type == SALVAGE_AVAILABLE:
-            self.has_salvage = True
-            self.add_event("salvage_available")
         elif message_type == WATCH_ENDED:
             self.add_event("watch_ended", self.cursor)
             self.finish("ended")
@@ -482,14 +477,3 @@ class Viewer(ReconnectingClient):
             connection.close(error[0])
             if error[0] not in ("unavailable", "too_slow", "capacity_exhausted"):
                 self.finish(error[0])
-
-
-async def record_incarnation(record, addresses, incarnation, language, kind="recorder"):
-    """Reads one output of an incarnation from bundle 0 to its end, and then its salvage."""
-    viewer = Viewer(record, addresses, kind, language, (incarnation, 0), True)
-    await viewer.run_until_finished()
-    if viewer.has_salvage:
-        await Viewer(
-            record, addresses, "salvage", language, (incarnation, FIRST_SALVAGE_BUNDLE), True
-        ).run_until_finished()
-    return viewer.outcome

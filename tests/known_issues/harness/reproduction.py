@@ -11,6 +11,7 @@ from pathlib import Path
 
 from clients import Publisher, Record, Settings, Viewer
 from nodes import Cluster, run_command
+from wire import AUDIO
 
 SMALL_COUNTS = dict(merger=3, video=2, audio=2, ingest=2, edge=2)
 
@@ -60,6 +61,18 @@ class Fixture:
 
     def list_events(self, client, kind):
         return [event for event in client.record.events if event[1:3] == (kind, client.name)]
+
+    async def count_missing_packets(self, publisher, viewer):
+        """Returns how many of the packets that are settled by now the viewer skips."""
+        def list_sequences():
+            contents = {event[3]: event[4] for event in viewer.record.events if event[1] == "content"}
+            bundles = self.list_events(viewer, "bundle")
+            return {packet[1] for event in bundles for packet in contents[event[3]][0]}
+
+        settled_end = publisher.settled[AUDIO]
+        await wait_until(lambda: max(list_sequences()) >= settled_end, 20, "the viewer has a later packet")
+        sequences = list_sequences()
+        return len(set(range(min(sequences), settled_end)) - sequences)
 
     def list_frames(self, viewer):
         """Returns (arrival time, capture time, incarnation, frame) of each frame that the viewer received."""

@@ -40,7 +40,6 @@ ERROR_NAMES = dict(
         1,
     )
 )
-FIRST_SALVAGE_BUNDLE = 1 << 48
 HEADER = struct.Struct("<IHH")
 UNIT = struct.Struct("<BBQqiIII")
 MASK = (1 << 64) - 1

@@ -1,9 +1,9 @@
-"""An edge that reaches only a channel's last copy keeps viewers that do not hedge for over 3 s.
+"""An edge that reaches only one of a channel's mergers keeps viewers that do not hedge for over 3 s.
 
 Two of the channel's mergers, its ingest, the second edge and the active coordinator are beyond the partition,
 and the broadcast goes on there. The viewers reach both edges. One of them joins during the partition.
 
-Usage: last_copy_holds_plain_viewers.py PROGRAM [--control]. With --control, the viewers hedge.
+Usage: minority_edge_holds_plain_viewers.py PROGRAM [--control]. With --control, the viewers hedge.
 """
 
 import asyncio

@@ -1,31 +1,19 @@
-"""A last replica that still acts as the leader of an earlier term must serve the carried units.
+"""A takeover by the leader of an earlier term must lose none of the units that a later one has logged.
 
 Two mergers are cut off from the leader. They elect a new leader, acknowledge units, and are killed.
-Usage: deposed_leader_loses_carried_units.py PROGRAM [--control]. --control extends the partition, so that the
-former leader has resigned when the incarnation is interrupted.
+Usage: deposed_leader_loses_units.py PROGRAM [--control]. --control extends the partition, so that the
+former leader has resigned when the takeover starts.
 """
 
 import asyncio
 
 from clients import Settings
 from reproduction import run_reproduction, wait_until
-from wire import AUDIO, VIDEO
+from wire import VIDEO
 
 CHANNEL_COUNT = 12
 PARTITION_DURATION_S = 0.25
 CONTROL_PARTITION_DURATION_S = 1
-
-
-def count_missing_packets(fixture, publisher, viewer, incarnation):
-    acknowledged_end = max(
-        event[6]
-        for event in fixture.list_events(publisher, "settled")
-        if event[3:5] == (incarnation, AUDIO) and event[7] == 0
-    )
-    contents = {event[3]: event[4] for event in viewer.record.events if event[1] == "content"}
-    bundles = fixture.list_events(viewer, "bundle")
-    sequences = {packet[1] for event in bundles for packet in contents[event[3]][0]}
-    return len(set(range(min(sequences), acknowledged_end)) - sequences)
 
 
 async def run_scenario(fixture):
@@ -48,16 +36,12 @@ async def run_scenario(fixture):
     await asyncio.sleep(CONTROL_PARTITION_DURATION_S if fixture.is_control else PARTITION_DURATION_S)
     await asyncio.gather(*(each.kill_process() for each in majority))
     await wait_until(
-        lambda: all(
-            each.cursor[0] > incarnations[name] and each.cursor[1] > 30 for name, each in viewers.items()
-        ),
+        lambda: all(each.cursor[0] > incarnations[name] for name, each in viewers.items()),
         20,
-        "the viewers watch the successors",
+        "the viewers watch the new generations",
     )
 
-    missing_counts = [
-        count_missing_packets(fixture, publishers[name], viewers[name], incarnations[name]) for name in names
-    ]
+    missing_counts = [await fixture.count_missing_packets(publishers[name], viewers[name]) for name in names]
     return not any(missing_counts), (
         f"expected: each viewer gets every acknowledged audio packet; actual: {missing_counts=}"
     )

@@ -1,6 +1,6 @@
-"""While the video is silent, a lagging last replica must serve a live salvage with all of the audio.
+"""While the video is silent, a takeover by a lagging replica must lose none of the audio.
 
-Usage: silent_source_loses_carried_units.py PROGRAM [--control]. --control keeps the video running.
+Usage: silent_source_loses_units.py PROGRAM [--control]. --control keeps the video running.
 """
 
 import asyncio
@@ -42,22 +42,12 @@ async def run_scenario(fixture):
     await asyncio.sleep(REPLICA_LAG_S)
     await asyncio.gather(*(each.kill_process() for each in majority))
     await wait_until(
-        lambda: all(each.cursor[0] > entry["incarnation"] and each.cursor[1] > 30 for each in viewers),
+        lambda: all(each.cursor[0] > entry["incarnation"] for each in viewers),
         20,
-        "the viewers watch the successor",
+        "the viewers watch the new generation",
     )
 
-    acknowledged_end = max(
-        event[6]
-        for event in fixture.list_events(publisher, "settled")
-        if event[3:5] == (entry["incarnation"], AUDIO) and event[7] == 0
-    )
-    contents = {event[3]: event[4] for event in record.events if event[1] == "content"}
-    missing_counts = []
-    for viewer in viewers:
-        bundles = fixture.list_events(viewer, "bundle")
-        sequences = {packet[1] for event in bundles for packet in contents[event[3]][0]}
-        missing_counts.append(len(set(range(min(sequences), acknowledged_end)) - sequences))
+    missing_counts = [await fixture.count_missing_packets(publisher, viewer) for viewer in viewers]
     return not any(missing_counts), (
         f"expected: each viewer gets every acknowledged audio packet; actual: {missing_counts=}"
     )
