@@ -13,6 +13,7 @@
 #include "protocol/peer/replay_messages.h"
 #include "protocol/peer/replication_messages.h"
 #include "protocol/peer/stream_messages.h"
+#include "protocol/peer/takeover_messages.h"
 #include "protocol/stored/cluster_event.h"
 
 namespace tracksplit {
@@ -56,7 +57,7 @@ constexpr std::array message_checks{&check_round_trip<Messages>...};
 constexpr auto all_message_checks = message_checks<
     Error, Heartbeat, PublishRequest, PublishAccepted, PublishUnit, PublishAck, PublishEnd, WatchRequest,
     WatchAccepted, Bundle, WatchEnded, RegisterNode, RedirectNode, DirectoryUpdate, ChannelConfigNotice,
-    FetchView, OpenChannel, OpenChannelReply, ReportChannel, ReportTimelineEnd, ReportLoad, DrainNode,
+    FetchView, OpenChannel, OpenChannelReply, ReportChannel, RequestTakeover, ReportLoad, DrainNode,
     AdminRequest, AdminReply, OfferLease, ResumeLease, DetachLease, ReserveLease, LeaseAccepted, LeaseRefused,
     ReleaseLease, Work, WorkResult, ProbeLease, LeaseWarm, FlushLease, PauseLease, ProcessorLoad, Hello,
     StatusRequest, StatusReply, SilenceReport, Append, AppendReply, VoteRequest, VoteReply, TakeLeadership,

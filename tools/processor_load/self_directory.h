@@ -19,9 +19,7 @@ class SelfDirectory final : public Directory {
   const std::map<ChannelId, ChannelEntry>& get_channels() const override { return channels_; }
   const ChannelEntry* find_channel_by_name(const std::string&) const override { return nullptr; }
   bool is_channel_removed(ChannelId) const override { return false; }
-  void open_channel(const ChannelRequest&, const LostIncarnation&, OpenHandler) override {
-    TRACKSPLIT_CHECK(false);
-  }
+  void open_channel(const ChannelRequest&, ChannelId, OpenHandler) override { TRACKSPLIT_CHECK(false); }
   void report_channel(const ChannelReport&) override { TRACKSPLIT_CHECK(false); }
   void withdraw_report(ChannelId) override { TRACKSPLIT_CHECK(false); }
   void announce_drain() override { nodes_.at(processor_id).state = NodeState::draining; }

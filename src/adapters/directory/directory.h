@@ -74,16 +74,11 @@ class Directory {
   virtual bool is_coordinator_responsive() const { return is_coordinator_reachable(); }
   /// Returns false if the coordinator does not answer within a round trip. Call it repeatedly.
   virtual bool probe_coordinator() const { return false; }
-  /// Admits the channel, or returns its live incarnation, with a reservation that covers `request`, unless
-  /// that is `lost_incarnation`. `on_open` always runs once, with `unavailable` if no coordinator answers in
-  /// time.
-  virtual void open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
+  /// Admits the channel, or returns its live incarnation, with a reservation that covers `request`. `on_open`
+  /// always runs once, with `unavailable` if no coordinator answers in time. `awaited_incarnation` is none,
+  /// unless a backup has waited in it; see check_awaited_broadcast.
+  virtual void open_channel(const ChannelRequest& request, ChannelId awaited_incarnation,
                             OpenHandler on_open) = 0;
-  /// The same for a backup that has waited in `awaited_incarnation`; see check_awaited_broadcast.
-  virtual void open_for_backup(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
-                               ChannelId /*awaited_incarnation*/, OpenHandler on_open) {
-    open_channel(request, lost_incarnation, std::move(on_open));
-  }
   /// Raises the rates and the picture size of the live `channel` to those of `request`, or refuses and
   /// changes nothing. `on_raise` runs like the handler of open_channel.
   virtual void raise_reservation(ChannelId /*channel*/, const ChannelRequest& request, OpenHandler on_raise) {
@@ -92,8 +87,6 @@ class Directory {
   /// Keeps `report` current at the coordinator, across reconnects, until withdraw_report.
   virtual void report_channel(const ChannelReport& report) = 0;
   virtual void withdraw_report(ChannelId channel) = 0;
-  /// Sends ReportTimelineEnd once, if a coordinator is reachable.
-  virtual void report_timeline_end(ChannelId /*channel*/, const TimelineEnd& /*end*/) {}
   /// Sends `request` once, if a coordinator is reachable.
   virtual void request_takeover(const RequestTakeover& /*request*/) {}
   /// Asks the coordinator to mark this node as draining.

@@ -483,16 +483,9 @@ bool DirectoryClient::is_coordinator_responsive() const { return impl_->is_coord
 
 bool DirectoryClient::probe_coordinator() const { return impl_->probe_coordinator(); }
 
-void DirectoryClient::open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
+void DirectoryClient::open_channel(const ChannelRequest& request, ChannelId awaited_incarnation,
                                    OpenHandler on_open) {
-  impl_->open_channel({.request = request, .lost_incarnation = lost_incarnation}, std::move(on_open));
-}
-
-void DirectoryClient::open_for_backup(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
-                                      ChannelId awaited_incarnation, OpenHandler on_open) {
-  impl_->open_channel(
-      {.request = request, .lost_incarnation = lost_incarnation, .awaited_incarnation = awaited_incarnation},
-      std::move(on_open));
+  impl_->open_channel({.request = request, .awaited_incarnation = awaited_incarnation}, std::move(on_open));
 }
 
 void DirectoryClient::raise_reservation(ChannelId channel, const ChannelRequest& request,

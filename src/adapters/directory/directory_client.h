@@ -47,10 +47,8 @@ class DirectoryClient final : public Directory {
   bool is_coordinator_reachable() const override;
   bool is_coordinator_responsive() const override;
   bool probe_coordinator() const override;
-  void open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
+  void open_channel(const ChannelRequest& request, ChannelId awaited_incarnation,
                     OpenHandler on_open) override;
-  void open_for_backup(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
-                       ChannelId awaited_incarnation, OpenHandler on_open) override;
   void raise_reservation(ChannelId channel, const ChannelRequest& request, OpenHandler on_raise) override;
   void report_channel(const ChannelReport& report) override;
   void withdraw_report(ChannelId channel) override;

@@ -115,7 +115,6 @@ struct OpenChannel {
   static constexpr MessageType type = 210;
   uint64_t serial = 0;
   ChannelRequest request;
-  LostIncarnation lost_incarnation;
   /// If set, the request raises the reservation of this incarnation and starts none.
   ChannelId raised_incarnation = ChannelId::none;
   /// See PublishAsWaitingBackup. The ingest's view may not show yet how that broadcast has ended.
@@ -148,14 +147,6 @@ struct MovePublisher {
   static constexpr MessageType type = 217;
   ChannelId channel = ChannelId::none;
   std::string address;
-};
-
-/// From a replica of `channel`, once a later incarnation continues its timeline. From an ingest, it sets
-/// ChannelEntry::acknowledged_end.
-struct ReportTimelineEnd {
-  static constexpr MessageType type = 240;
-  ChannelId channel = ChannelId::none;
-  TimelineEnd end;
 };
 
 enum class AdminAction : uint8_t {

@@ -67,16 +67,25 @@ enum class ChannelState : uint8_t {
   /// The listed mergers create the log. The placement does not change in this state.
   starting,
   live,
-  /// The leader must end the stream: an operator stopped it, or a newer incarnation replaced it.
+  /// The leader must end the stream: an operator stopped it, or the cluster lacks capacity.
   stopping,
   /// All output is in the log. The entry is removed after the retention time.
   ended,
 };
 
-/// How far a log has come, which the next incarnation of its timeline must not go back on.
+/// Keeps the index of a field that formats 1 to 4 have stored, and discards its value.
+template <class Value>
+struct RetiredField {
+  Value value{};
+
+  void finish_decoding() { value = {}; }
+  bool operator==(const RetiredField&) const = default;
+};
+
+/// What a log that a takeover has cut must not go back on.
 struct TimelineEnd {
   static constexpr size_t base_field_count = 2;
-  PerSource<std::optional<SourceTime>> last_timestamps;
+  RetiredField<PerSource<std::optional<SourceTime>>> last_timestamps;
   /// The latest sessions that another one has taken over from.
   std::vector<uint64_t> replaced_session_ids;
 
@@ -89,11 +98,6 @@ struct TimelineEnd {
   }
   bool has_replaced_session(uint64_t id) const {
     return std::ranges::find(replaced_session_ids, id) != replaced_session_ids.end();
-  }
-  void merge_from(const TimelineEnd& other) {
-    for (const Source source : all_sources)
-      last_timestamps[source] = std::max(last_timestamps[source], other.last_timestamps[source]);
-    for (const uint64_t id : other.replaced_session_ids) add_replaced_session(id);
   }
   bool operator==(const TimelineEnd&) const = default;
 };
@@ -148,15 +152,13 @@ struct ChannelEntry {
   std::vector<NodeId> retiring;
   /// Present at least for ingests and the mergers in `replicas` when the entry comes from a coordinator.
   std::optional<ChannelConfig> config;
-  /// The first incarnation of the timeline that this one continues; its own id if it starts a timeline.
+  /// Ranks the channel by age. It is `id`, unless release 0.4.0 or earlier has forked the broadcast.
   ChannelId timeline_start = ChannelId::none;
-  /// This incarnation ends because its log lost its quorum. The broadcast continues in the next one.
-  bool is_interrupted = false;
-  /// The previous incarnation was interrupted, so the broadcast is under way even before this one has a unit.
-  bool follows_interruption = false;
-  /// Above every timestamp of the earlier incarnations of the timeline; empty if none has reported a unit.
+  RetiredField<bool> is_interrupted;
+  RetiredField<bool> follows_interruption;
+  /// Above every timestamp of the earlier generations; empty if none has reported a unit.
   std::optional<SourceTime> timeline_floor;
-  /// The same including this incarnation. Its leader keeps it at least timeline_reservation ahead, and
+  /// The same including the latest generation. Its leader keeps it at least timeline_reservation ahead, and
   /// rejects units that reach it.
   std::optional<SourceTime> timeline_limit;
   /// The publisher session of the latest reported unit of the timeline, and its offset.
@@ -170,42 +172,34 @@ struct ChannelEntry {
   bool has_per_language_captions = false;
   /// Why the cluster ends the channel for lack of capacity; otherwise empty.
   std::string shed_reason;
-  /// The merger that serves viewers read-only while the log has no leader, or none.
-  NodeId last_copy = NodeId::none;
-  /// No quorum can return, so the output ends with the committed bundles of `last_copy`.
-  bool has_lost_majority = false;
-  /// The log started on two mergers, and no third one votes yet.
-  bool has_two_voters = false;
+  RetiredField<NodeId> last_copy;
+  RetiredField<bool> has_lost_majority;
+  RetiredField<bool> has_two_voters;
   /// Granted by an operator. These two fields and the age give the channel's ChannelRank.
   int16_t priority = 0;
   /// The publisher sends more than it reserved, and the cluster has no capacity for a larger reservation.
   bool exceeds_reservation = false;
   /// With `has_per_language_captions`, the outputs whose captions are in the source language all the same.
   std::vector<std::string> source_caption_outputs;
-  /// With `has_lost_majority`, the last entry of the most current copy so far. A copy without it is partial.
-  Term final_term{};
-  LogIndex final_index{};
+  RetiredField<Term> final_term;
+  RetiredField<LogIndex> final_index;
   /// `channel end` has ended the broadcast, so no publisher may continue it or inherit its settings.
   bool is_ended_by_operator = false;
   /// Increases with each `channel create`, which restarts the leader's publisher_timeout.
   uint32_t hold_version = 0;
-  /// What the replicas of the earlier incarnations have reported, and the sessions before `session_id`.
+  /// The sessions before `session_id`.
   TimelineEnd previous_end;
-  /// The predecessor, while it may hold a takeover that neither its leader nor a replica has reported.
-  ChannelId unconfirmed_predecessor = ChannelId::none;
-  /// No merger has an entry of the log any more, although not all of them are lost.
+  RetiredField<ChannelId> unconfirmed_predecessor;
+  /// No merger has the log any more, and no takeover will replace it.
   bool is_log_lost = false;
   /// The retention has passed, and the entry only keeps the operator's settings. Mergers and edges omit it.
   bool is_expired = false;
   /// Its pipeline hides less of the picture than security.publish_pipeline, so no later broadcast inherits
   /// it.
   bool is_privacy_exemption = false;
-  /// An id between this one and any successor's, under which viewers get a live salvage unless they accept a
-  /// skip of the index. It has no entry.
-  ChannelId salvage_incarnation = ChannelId::none;
-  /// What the ingests had acknowledged when they left this incarnation. A last copy without it is partial.
-  TimelineEnd acknowledged_end;
-  /// Where backups wait to take over. With `unconfirmed_predecessor`: those that may still reach its leader.
+  RetiredField<ChannelId> salvage_incarnation;
+  RetiredField<TimelineEnd> acknowledged_end;
+  /// Where backups wait to take over.
   std::vector<NodeId> backup_ingests;
   /// The takeovers, the oldest first. Mergers need `voters` from the last established one on.
   std::vector<GenerationEntry> generations;
@@ -214,35 +208,11 @@ struct ChannelEntry {
 
   /// The first term of the latest generation. Ingests accept no progress of a lower term.
   Term get_generation_term() const { return generations.empty() ? Term{} : generations.back().term; }
-  /// Whether a viewer of `earlier`, an incarnation of the same name, can move here without a step back in
-  /// time.
-  bool is_continuation_of(ChannelId earlier) const { return timeline_start <= earlier && earlier < id; }
-  /// Whether the broadcast runs in this incarnation, or may continue in the next one.
   bool is_broadcast_running() const {
-    return !is_stopped && !is_ended_by_operator && (state <= ChannelState::live || is_interrupted);
+    return !is_stopped && !is_ended_by_operator && state <= ChannelState::live;
   }
 
   bool operator==(const ChannelEntry&) const = default;
-};
-
-/// An incarnation that a new one is to replace.
-struct LostIncarnation {
-  ChannelId id = ChannelId::none;
-  /// The mergers that the ingest cannot reach. The coordinator refuses if it hears from one of them.
-  std::vector<NodeId> unreachable_mergers;
-  /// The ingest knows only that the log commits nothing, so the coordinator refuses unless most of its
-  /// mergers are unavailable or ineligible.
-  bool is_only_stalled = false;
-};
-
-/// The state of a replica that has no leader; see OrphanReporter.
-struct OrphanReport {
-  Term last_term{};
-  LogIndex last_index{};
-  /// The remaining mergers are a quorum of the membership in this replica's log.
-  bool has_quorum = false;
-
-  auto operator<=>(const OrphanReport&) const = default;
 };
 
 /// The state of a replica that has had no leader for a while.
@@ -294,7 +264,7 @@ inline constexpr const char* stopped_channel_message = "an operator has stopped 
 
 /// A channel leader's account of its channel, from which the coordinator advances the entry.
 struct ChannelReport {
-  static constexpr size_t base_field_count = 15;
+  static constexpr size_t base_field_count = 13;
   ChannelId channel = ChannelId::none;
   Term term{};
   /// The placement version whose `replicas` are the committed membership.
@@ -307,15 +277,10 @@ struct ChannelReport {
   bool is_ended = false;
   /// The voters that are reachable, caught up, may vote and hold the history.
   uint8_t complete_voter_count = 0;
-  /// The end of the stream is an interruption. The publisher may have ended the stream first, whatever the
-  /// entry says.
-  bool is_interrupted = false;
   /// The values for the entry, once the current session has logged a unit.
   std::optional<SourceTime> timeline_limit;
   uint64_t session_id = 0;
   Duration timestamp_offset{};
-  /// If set, the sender does not lead, and the fields after `channel` are unused.
-  std::optional<OrphanReport> orphan;
   /// The voter that is unreachable or behind, if it is the only one.
   NodeId lagging_voter = NodeId::none;
   /// The followers that are caught up, but still fetch history.

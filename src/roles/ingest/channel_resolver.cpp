@@ -55,8 +55,8 @@ std::optional<ChannelId> ChannelResolver::find_live_channel() const {
 void ChannelResolver::resolve_name() {
   if (const std::optional<ChannelId> channel = find_live_channel()) return handlers_.on_result(*channel);
   set_state(State::awaiting_admission);
-  context_.directory.open_for_backup(request_.channel, {}, awaited_incarnation_,
-                                     lifetime_.guard_callback(handlers_.on_result));
+  context_.directory.open_channel(request_.channel, awaited_incarnation_,
+                                  lifetime_.guard_callback(handlers_.on_result));
 }
 
 // A session resumes its own incarnation or none: another one could output its resent units a second time.

@@ -206,7 +206,7 @@ void ControlPlaneTest::refresh_reports() {
 ControlPlaneTest::OpenResult ControlPlaneTest::open_channel(const ChannelRequest& request,
                                                             ChannelId awaited_incarnation) {
   std::optional<OpenResult> result;
-  ingest_->directory->open_for_backup(request, {}, awaited_incarnation, [&](const OpenResult& outcome) {
+  ingest_->directory->open_channel(request, awaited_incarnation, [&](const OpenResult& outcome) {
     if (const ChannelId* id = std::get_if<ChannelId>(&outcome)) {
       EXPECT_EQ(get_entry(*id).state, ChannelState::live);
     }

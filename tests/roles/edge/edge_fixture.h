@@ -60,7 +60,7 @@ class SharedDirectory final : public Directory {
     view_.nodes[id_].state = NodeState::draining;
     view_.notify_node_change(id_);
   }
-  void open_channel(const ChannelRequest&, const LostIncarnation&, OpenHandler) override { ADD_FAILURE(); }
+  void open_channel(const ChannelRequest&, ChannelId, OpenHandler) override { ADD_FAILURE(); }
   void report_channel(const ChannelReport&) override { ADD_FAILURE(); }
   void withdraw_report(ChannelId) override { ADD_FAILURE(); }
   bool serve_cached_view(Link&, const Frame&) override { return false; }

@@ -12,7 +12,7 @@ const ChannelEntry* FakeDirectory::find_channel_by_name(const std::string& name)
   return latest;
 }
 
-void FakeDirectory::open_channel(const ChannelRequest& request, const LostIncarnation& /*lost_incarnation*/,
+void FakeDirectory::open_channel(const ChannelRequest& request, ChannelId /*awaited_incarnation*/,
                                  OpenHandler on_open) {
   runtime_.post([this, request, on_open = std::move(on_open)] {
     if (!state_.is_coordinator_reachable) return on_open(Error{.code = ErrorCode::unavailable});

@@ -63,7 +63,7 @@ class FakeDirectory final : public Directory {
   const ChannelEntry* find_channel_by_name(const std::string& name) const override;
   bool is_channel_removed(ChannelId) const override { return false; }
   bool is_coordinator_reachable() const override { return state_.is_coordinator_reachable; }
-  void open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
+  void open_channel(const ChannelRequest& request, ChannelId awaited_incarnation,
                     OpenHandler on_open) override;
   void report_channel(const ChannelReport&) override {}
   void withdraw_report(ChannelId) override {}

@@ -122,11 +122,10 @@ class CreatedChannelTest : public PublisherAccessTest {
 };
 
 TEST_F(CreatedChannelTest, LostIncarnationRevivesNoEndedSettings) {
-  entry.state = ChannelState::ended;
-  entry.is_interrupted = true;
   EXPECT_EQ(get_authorized_settings(entry.id).pipeline, "studio");
+  entry.state = ChannelState::ended;
   for (const bool is_stopped : {false, true}) {
-    entry.is_stopped = entry.is_interrupted = is_stopped;
+    entry.is_stopped = is_stopped;
     entry.is_ended_by_operator = !is_stopped;
     for (const ChannelId lost : {ChannelId::none, entry.id, ChannelId{99}})
       EXPECT_EQ(get_authorized_settings(lost), config.ingest.publish_policy.settings);

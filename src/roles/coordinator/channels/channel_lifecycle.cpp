@@ -92,11 +92,17 @@ void extend_timeline(ClusterState& state, ChannelEntry channel, const ChannelRep
 
 ChannelLifecycle::ChannelLifecycle(ClusterState& state, CoordinatorCounters& counters)
     : state_(state), counters_(counters) {
+  std::vector<ChannelId> stored_forks;
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
-    if (channel.state == ChannelState::starting && channel.config) {
+    if (channel.state != ChannelState::starting) continue;
+    if (channel.timeline_start != id) {
+      stored_forks.push_back(id);
+    } else if (channel.config) {
       starts_[channel.name] = {.config = *channel.config, .attempt_count = 1};
     }
   }
+  for (const ChannelId id : stored_forks)
+    withdraw_start(id, "an earlier release has forked the broadcast, which continues in its previous log");
 }
 
 void ChannelLifecycle::open_channel(const ChannelRequest& request, NodeId ingest, OpenHandler on_open) {

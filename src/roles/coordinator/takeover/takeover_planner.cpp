@@ -227,11 +227,14 @@ void TakeoverPlanner::announce_losses(const ChannelEntry& channel, const std::ve
     end = std::max(end, std::optional(loss.end_timestamp));
     ++counters_.lost_range_count;
     const char* source = loss.source == Source::video ? "video" : "audio";
+    const std::string start =
+        loss.first_timestamp <= SourceTime(-max_timestamp_magnitude)
+            ? "the start"
+            : fmt::format("timestamp_us={}", loss.first_timestamp.time_since_epoch() / 1us);
     state_.record_event(
         make_channel_event(event_types::channel_units_lost, channel,
-                           fmt::format("has lost acknowledged {} from timestamp_us={} up to timestamp_us={}",
-                                       source, loss.first_timestamp.time_since_epoch() / 1us,
-                                       loss.end_timestamp.time_since_epoch() / 1us),
+                           fmt::format("has lost acknowledged {} from {} up to timestamp_us={}", source,
+                                       start, loss.end_timestamp.time_since_epoch() / 1us),
                            source));
   }
   if (end == channel.announced_loss_end) return;

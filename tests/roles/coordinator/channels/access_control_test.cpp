@@ -123,8 +123,8 @@ TEST_F(AccessControlTest, BackupOfAnEndedBroadcastStartsNoIncarnation) {
   const ChannelId id = start_channel("news");
   ASSERT_EQ(execute_request({AdminAction::end_channel, "news"}), AdminOutcome::ok);
   OpenResult result;
-  ingest_->directory->open_for_backup(make_request("news"), {}, id,
-                                      [&](const OpenResult& reply) { result = reply; });
+  ingest_->directory->open_channel(make_request("news"), id,
+                                   [&](const OpenResult& reply) { result = reply; });
   simulation_.run_for(1s);
   EXPECT_EQ(get_view().find_channel_by_name("news")->id, id);
   ASSERT_TRUE(std::holds_alternative<Error>(result));

@@ -62,6 +62,15 @@ TEST(StoredDirectoryTest, ReadsWhatThisVersionWrites) {
 
 TEST(StoredDirectoryTest, ReadsVersion1) { expect_stored_update(read_fixture("v1.txt")); }
 
+TEST(StoredDirectoryTest, FieldsOfAForkedBroadcastAreDiscarded) {
+  DirectoryUpdate update = make_update();
+  ChannelEntry& channel = update.channels.front();
+  channel.is_interrupted.value = channel.has_lost_majority.value = true;
+  channel.last_copy.value = NodeId{32};
+  channel.acknowledged_end.value.last_timestamps.value.video = SourceTime(1s);
+  expect_stored_update(encode_store_writes(update));
+}
+
 TEST(StoredDirectoryTest, UnknownVersionAndTruncatedValueNameTheKey) {
   const std::vector<StoreWrite> entries = read_fixture("v1.txt");
   ASSERT_EQ(entries.size(), 3);

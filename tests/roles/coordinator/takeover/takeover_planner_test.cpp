@@ -3,6 +3,7 @@
 #include "adapters/directory/holders.h"
 #include "roles/coordinator/control_plane_fixture.h"
 #include "roles/coordinator/events/event_log.h"
+#include "roles/coordinator/metadata/stored_directory.h"
 
 namespace tracksplit {
 namespace {
@@ -159,6 +160,18 @@ TEST_F(TakeoverPlannerTest, PendingTakeoverOutlastsTheCoordinator) {
   refresh_reports();
   simulation_.run_for(100ms);
   EXPECT_FALSE(is_takeover_pending(get_entry(id)));
+}
+
+TEST_F(TakeoverPlannerTest, StoredForkThatHadNotStartedYieldsToItsPreviousLog) {
+  start_with_channel(6);
+  ChannelEntry fork = get_entry(id);
+  fork.id = ChannelId{5};
+  fork.state = ChannelState::starting;
+  const StoreWrite write = encode_store_writes({.channels = {fork}}).back();
+  store_state_.entries[write.key] = write.value;
+  restart_coordinators();
+  EXPECT_EQ(get_view().find_channel_by_name("news")->id, id);
+  EXPECT_EQ(get_counter("withdrawn_start_count"), 1);
 }
 
 TEST_F(TakeoverPlannerTest, GenerationExceedsThoseThatARestoredStoreLacks) {
