@@ -38,6 +38,8 @@ class DirectoryView {
   bool is_channel_removed(ChannelId id) const;
   /// Returns the latest incarnation of `name`, or null.
   const ChannelEntry* find_channel_by_name(const std::string& name) const;
+  /// The ids of all entries, by their name.
+  const std::map<std::string, std::set<ChannelId>>& get_incarnations() const { return incarnations_; }
 
   /// Each returns whether the view changed.
   bool put_node(NodeEntry node);

@@ -212,6 +212,8 @@ struct ChannelConfig {
   PerSource<uint32_t> operator_max_kbps;
   /// Increases with each change of this configuration, so that its copies can be ordered.
   uint32_t revision = 0;
+  /// The version of the stored show that the broadcast follows, whatever its publishers request; otherwise 0.
+  uint64_t show_version = 0;
 
   bool operator==(const ChannelConfig&) const = default;
 };

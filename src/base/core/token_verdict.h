@@ -15,6 +15,15 @@ struct PublishGrant {
   bool operator==(const PublishGrant&) const = default;
 };
 
+/// What an admin token allows. Empty fields allow everything.
+struct AdminGrant {
+  std::vector<std::string> permissions;
+  /// Of the names of shows and channels.
+  std::string prefix;
+
+  bool operator==(const AdminGrant&) const = default;
+};
+
 struct TokenVerdict {
   /// Never quotes the token. The other fields are set only without it.
   std::optional<std::string> refusal;
@@ -23,6 +32,7 @@ struct TokenVerdict {
   std::string key_id;
   bool is_for_all_channels = false;
   PublishGrant grant;
+  AdminGrant admin_grant;
 };
 
 }  // namespace tracksplit

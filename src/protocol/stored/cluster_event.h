@@ -14,6 +14,7 @@ inline constexpr const char* channel_refused = "channel.refused";
 inline constexpr const char* channel_fell_back = "channel.fell_back";
 inline constexpr const char* channel_degraded = "channel.degraded";
 inline constexpr const char* channel_recovered = "channel.recovered";
+inline constexpr const char* stream_live = "stream.live";
 inline constexpr const char* tracks_moved = "tracks.moved";
 inline constexpr const char* node_joined = "node.joined";
 inline constexpr const char* node_draining = "node.draining";

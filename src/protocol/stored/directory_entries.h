@@ -56,6 +56,8 @@ struct NodeEntry {
   bool is_avoided = false;
   /// Its peer_protocol_version; the default is that of the formats that did not store it.
   uint16_t protocol_version = 2;
+  /// Ingests and edges: "scheme://host:port" of each port for encoders or browsers.
+  std::vector<std::string> base_urls;
 
   bool operator==(const NodeEntry&) const = default;
 };
