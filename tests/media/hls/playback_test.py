@@ -565,8 +565,8 @@ class PlaybackTest(unittest.TestCase):
                          ["English (original)", "Spanish", "French (untranslated)", "German (untranslated)",
                           "Japanese (untranslated)"])
         self.assertEqual(evaluate("language.value"), "original")
-        evaluate("player.hls.on(Hls.Events.FRAG_BUFFERED, (_, {frag}) => "
-                 "frag.type == 'audio' && (window.audioUrl = frag.url));"
+        evaluate("player.hls.on(Hls.Events.FRAG_BUFFERED, (_, {frag, part}) => "
+                 "frag.type == 'audio' && (window.audioUrl = (part ?? frag).url));"
                  "language.value = 'de'; language.dispatchEvent(new Event('change'))")
         wait_for_page("audioUrl.includes('/audio-de/')")
         expect_playback("language switch")
