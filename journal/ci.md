@@ -25,7 +25,7 @@ All figures below come from a machine with a load average of 60 to 180, in one r
   `lagging_quorum`. Five runs of that exhausted 128 GB. Simulated disks now share equal payloads. A second reader (a model) rejected running `merger_churn` and `rebalance` at a quarter of their
   channels, and found that `coordinator_faults`, `full_disks` and `translation_failure` test things that the simulator lacks, so those three stay real. So does `rebalance`, whose
   whole simulation had not finished after 9 CPU minutes.
-- **`lagging_quorum` fails in the simulator,** with an added delay of 2,081 to 2,108 ms, so its real run stays in the short run.
+- **`lagging_quorum` failed in the simulator,** with an added delay of 2,081 to 2,108 ms, and later in real runs too. The simulator was right; see [the cause](bug-reconnected-merger-resends-units.md).
 
 ## Expected failures
 

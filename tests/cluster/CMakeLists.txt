@@ -67,8 +67,11 @@ add_scenario_test(full_disks 4)
 add_scenario_test(translation_failure 12)
 # Its simulated version takes over 10 CPU minutes on one thread.
 add_scenario_test(rebalance 24 SERIAL)
-# Its simulated version exceeds an added delay of 2 s, which is a known issue.
+# Its whole simulation takes 7 GB. The scaled one has less spare CPU time, and so shows a feedback loop in every seed.
 add_scenario_test(lagging_quorum 12)
+add_test(NAME simulation.lagging_quorum
+         COMMAND simulate --scenario ${PROJECT_SOURCE_DIR}/scenarios/lagging_quorum.toml --scale 10 --seed-count 2 --jobs 1)
+set_tests_properties(simulation.lagging_quorum PROPERTIES LABELS fault_scenario TIMEOUT 900)
 
 # COST starts the longest first.
 set_tests_properties(simulation.merger_churn simulation.merger_replacement simulation.stale_worker

@@ -54,6 +54,10 @@ void LeaderTracker::confirm_leader(ChannelId channel) {
   state->retry_delay = {};
 }
 
+void LeaderTracker::confirm_commit(ChannelId channel) {
+  if (Channel* state = find_channel(channel)) state->commit_time = runtime_.get_observed_time();
+}
+
 void LeaderTracker::report_unavailable(ChannelId channel) {
   Channel* state = find_channel(channel);
   if (state == nullptr || state->leader_link == nullptr) return;
@@ -90,7 +94,18 @@ ChannelOutage LeaderTracker::describe_outage(ChannelId id, Duration stall_time) 
     outage.has_unconfirmed_failure |=
         entry != nullptr && entry->state != NodeState::down && entry->state != NodeState::lost;
   }
+  if (outage.restarted_count != 0 && is_quorum_confirmed(channel)) outage.restarted_count = 0;
   return outage;
+}
+
+bool LeaderTracker::is_quorum_confirmed(const Channel& channel) const {
+  return std::ranges::all_of(channel.members, [&](NodeId node) {
+    const Member& member = members_.at(node);
+    // A one-way failure has no known start.
+    if (member.link != nullptr && member.link->is_up() && !member.link->is_up_both_ways()) return false;
+    // An acknowledgement that arrives sooner may be of a commit before the change.
+    return channel.commit_time - member.link_change_time >= links_.get_timing().silence_timeout;
+  });
 }
 
 // A lagging merger gets longer timeouts. Otherwise its clients would reconnect, and their resent units and
@@ -104,6 +119,7 @@ bool LeaderTracker::handle_frame(Link& link, const Frame& frame) {
 void LeaderTracker::handle_link_up(Link& link) {
   Member* member = find_member(link);
   if (member == nullptr) return;
+  member->link_change_time = runtime_.get_observed_time();
   if (!std::exchange(member->is_watching, true)) {
     if (std::exchange(member->has_been_connected, true))
       member->reconnect_time = runtime_.get_observed_time();
@@ -122,6 +138,7 @@ void LeaderTracker::handle_link_up(Link& link) {
 void LeaderTracker::handle_link_down(Link& link, LinkLoss loss) {
   Member* member = find_member(link);
   if (member == nullptr) return;
+  member->link_change_time = runtime_.get_observed_time();
   if (loss == LinkLoss::closed) member->is_watching = false;
   for (const ChannelId id : std::set(member->channels)) {
     Channel* channel = find_channel(id);

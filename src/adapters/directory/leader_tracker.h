@@ -37,6 +37,8 @@ class LeaderTracker {
   std::vector<Link*> list_member_links(ChannelId channel) const;
   /// Call when the leader accepts a stream. Only that, not a notice, proves that the channel has a leader.
   void confirm_leader(ChannelId channel);
+  /// Call when the leader acknowledges further units, which proves that the channel has a quorum.
+  void confirm_commit(ChannelId channel);
   /// Call on CloseStream with `unavailable` for a current stream. Runs on_leader_lost now, and on_leader
   /// after the next notice or a short backoff.
   void report_unavailable(ChannelId channel);
@@ -66,6 +68,8 @@ class LeaderTracker {
     Link* leader_link = nullptr;
     bool is_confirmed = false;
     std::optional<Instant> leaderless_since;
+    /// Of the last confirm_commit, in observed time.
+    Instant commit_time;
     Duration retry_delay{};
     std::unique_ptr<Timer> retry_timer;
   };
@@ -79,11 +83,16 @@ class LeaderTracker {
     bool has_been_connected = false;
     /// In observed time. The node may have restarted just before.
     std::optional<Instant> reconnect_time;
+    /// In observed time: when its link last came up or went down.
+    Instant link_change_time;
     LinkOutage outage;
   };
 
   Channel* find_channel(ChannelId id);
   Member* find_member(const Link& link);
+  /// Whether the log has committed since the last change of a link to one of its members. The mergers that
+  /// are reachable then vote, even those that have reconnected.
+  bool is_quorum_confirmed(const Channel& channel) const;
   void update_members(ChannelId id, Channel& channel);
   void add_member(ChannelId id, NodeId node);
   void remove_member(ChannelId id, NodeId node);

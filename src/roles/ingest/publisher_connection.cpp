@@ -210,7 +210,10 @@ void PublisherConnection::handle_message(const InputProgress& message) {
   pacer_->record_progress();
   outage_monitor_.record_progress(context_.runtime.get_observed_time());
   update_interruption();
+  const size_t unacknowledged_count = stream_->count_unacknowledged_units();
   stream_->apply_progress(message);
+  if (stream_->count_unacknowledged_units() < unacknowledged_count)
+    context_.leaders.confirm_commit(message.stream.channel);
   validator_.advance_to(progress.next_sequence);
 
   if (message.end_cause) end_cause_ = message.end_cause;
