@@ -54,19 +54,22 @@ NodeClocks::Clock& NodeClocks::add_sample(const ClockReading& reading, Instant t
 
 void NodeClocks::add_measurement(const ClockReading& reading) {
   const Instant now = runtime_.read_clocks().monotonic_time;
-  // A clock that has not completed a window has shown no drift, so its samples do not outlast a gap.
-  const auto known = clocks_.find(reading.clock);
-  if (known != clocks_.end() && !known->second.lowest &&
-      now - known->second.window_start_time >= 2 * measurement_window)
-    clocks_.erase(known);
+  if (const auto known = clocks_.find(reading.clock); known != clocks_.end()) {
+    const Clock& clock = known->second;
+    // A clock that has not completed a window has shown no drift, so its samples do not outlast a gap.
+    const bool has_gap = !clock.lowest && now - clock.window_start_time >= 2 * measurement_window;
+    // A bound may have been relayed from one restarted node to the next, and lack the drift of all that time.
+    if (has_gap || !clock.is_measured) clocks_.erase(known);
+  }
   Clock& clock = add_sample(reading, now);
+  clock.is_measured = true;
   if (now - clock.window_start_time >= measurement_window)
     clock.start_window({now.time_since_epoch() - reading.unix_time, now});
 }
 
 void NodeClocks::add_bound(const ClockReading& reading, Instant time) {
   if (reading.clock == ClockId::none) return;
-  if (const auto known = clocks_.find(reading.clock); known != clocks_.end() && known->second.lowest) {
+  if (const auto known = clocks_.find(reading.clock); known != clocks_.end() && known->second.is_measured) {
     const Clock& clock = known->second;
     if (time - clock.window_start_time < 2 * measurement_window) return;
     // A bound below the last measurement may come from an older one, whose node has not seen the drift.

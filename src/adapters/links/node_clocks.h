@@ -56,6 +56,8 @@ class NodeClocks {
     /// The lowest sample of any completed window, and how fast the offset has risen since.
     std::optional<Sample> lowest;
     double drift_rate = 0;
+    /// By this node, with add_measurement.
+    bool is_measured = false;
 
     /// These add the drift since the sample.
     Duration compute_offset(const Sample& sample, Instant now) const;

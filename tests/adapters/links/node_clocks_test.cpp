@@ -123,6 +123,22 @@ TEST_F(NodeClocksTest, RelayedReadingFromAnOlderMeasurementDoesNotLowerTheOffset
   EXPECT_GE(merger.convert_to_local_time(stamp, merger_host.now()), stamp_time);
 }
 
+TEST_F(NodeClocksTest, FirstMeasurementTakesPrecedenceOverRelayedReadings) {
+  NodeClocks slow(simulation.add_host("slow", {.clock_drift_ppm = -50'000}));
+  NodeClocks relay(simulation.add_host("relay"));
+  relay.add_measurement(slow.read_own_clock());
+  simulation.run_for(5s);
+  const auto relay_readings = [&] {
+    for (const ClockReading& reading : relay.list_readings(1min))
+      merger.add_bound(reading, merger_host.now());
+  };
+  relay_readings();
+  const ClockReading stamp = slow.read_own_clock();
+  merger.add_measurement(stamp);
+  relay_readings();
+  EXPECT_EQ(merger.convert_to_local_time(stamp, merger_host.now()), merger_host.now());
+}
+
 TEST_F(NodeClocksTest, BriefMeasurementOfADriftingClockDoesNotOutlastAGap) {
   NodeClocks slow(simulation.add_host("slow", {.clock_drift_ppm = -50'000}));
   merger.add_measurement(slow.read_own_clock());
