@@ -6,7 +6,7 @@ from itertools import pairwise
 import media_decoder
 from check_publishers import Violation
 from media_decoder import BLACK_INDEX, Content
-from protocol import (AUDIO, KEYFRAME, LANGUAGES, VIDEO, WITHHELD, Bundle, ChannelDescription, OutputDelays,
+from protocol import (AUDIO, KEYFRAME, VIDEO, WITHHELD, Bundle, ChannelDescription, OutputDelays,
                       TrackHeader, Unit, VideoFiller, WatchAccepted, WatchRequest)
 from record import Client
 
@@ -16,12 +16,12 @@ MAX_TIME_ERROR_US = 12
 ADTS_HEADER_SIZE = 7
 
 
-def check_descriptions(client: Client, language: str) -> Iterator[Violation]:
+def check_descriptions(client: Client, language: str, languages: tuple[str, ...]) -> Iterator[Violation]:
     messages = (message for _, message in client.events if not isinstance(message, OutputDelays))
     for message, following in pairwise(messages):
         if isinstance(message, WatchAccepted) and not isinstance(following, WatchRequest) and not (
                 isinstance(following, ChannelDescription) and following.language == language
-                and {name for name, _ in following.outputs} >= set(LANGUAGES)):
+                and {name for name, _ in following.outputs} >= set(languages)):
             yield Violation("browser_wrong_description", f"{following!r:.200} follows {message}")
 
 

@@ -12,7 +12,6 @@ from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, KEYFRAME, MA
                       UNTRANSLATED, VIDEO, WITHHELD, Bundle, OutputUnit, Unit, compute_crc32c)
 from record import EncoderSession
 
-TRANSLATED_LANGUAGE = "es"
 FRAME_INTERVAL_US = 1e6 / FRAME_RATE
 # RTMP rounds to milliseconds, and audio may be 10 ms from the encoder's clock.
 MAX_TIMESTAMP_ERRORS_US = (1_100, 11_000)
@@ -44,7 +43,7 @@ def check_marks(language: str, bundle: Bundle) -> Iterator[Violation]:
         if not is_raw == bool(unit.flags & WITHHELD) == (not unit.payload):
             yield Violation("wrong_fallback_mark", f"{unit[:4]} {epochs} payload_size={len(unit.payload)}")
     for unit, _, _ in bundle.audio_packets:
-        if not unit.flags & FALLBACK and bool(unit.flags & UNTRANSLATED) == (language == TRANSLATED_LANGUAGE):
+        if not unit.flags & FALLBACK and unit.flags & UNTRANSLATED:
             yield Violation("wrong_track", f"{unit[:4]} {language=}")
 
 

@@ -8,7 +8,7 @@ import media_decoder
 from check_admin import check_events, check_parameter_changes
 from check_browser import check_descriptions, check_fragments
 from check_hls import HlsHistory
-from check_media import TRANSLATED_LANGUAGE, check_media_output, list_units
+from check_media import check_media_output, list_units
 from check_publishers import (ACKNOWLEDGED, SourceHistory, SourceUnit, UnitKey, Violation, check_last_message,
                               get_unit_key)
 from check_salvage import (find_data_loss_times, find_salvaged_incarnations, is_loss_reported,
@@ -88,7 +88,8 @@ class Checker:
         for response in self.record.http_responses:
             add_violations("HLS", self.hls.add_response(response))
         incarnations = {*self.history.units, *(key[:2] for key in self.outputs)}
-        for key in sorted((*key, language) for key in incarnations for language in LANGUAGES):
+        for key in sorted((*key, language) for key in incarnations
+                          for language in self.record.get_languages(key[0])):
             add_violations(key, self.check_bundles(*key))
             is_real = key[0] in self.record.real_channels
             add_violations(key, self.check_real_output(*key) if is_real else self.check_output(*key))
@@ -110,7 +111,7 @@ class Checker:
         outputs = self.salvages if is_salvage else self.fragment_outputs if has_fragments else self.outputs
         live_salvages = self.fragment_salvages if has_fragments else self.live_salvages
         if client.is_browser:
-            yield from check_descriptions(client, request.language)
+            yield from check_descriptions(client, request.language, self.record.get_languages(client.channel))
         for time, message in client.events:
             if is_loss_reported(self.data_loss_times, client.channel, Event(time, message)):
                 message = EndOfStream()
@@ -166,7 +167,7 @@ class Checker:
             yield Violation("incomplete_output", f"{len(bundles)=} {end_index=}")
         reference_bundles = self.outputs.get((channel, incarnation, LANGUAGES[0]), {})
         last_epochs: dict[tuple[str, int], Epoch] = {}
-        has_subtitles = channel in self.record.real_channels and language == TRANSLATED_LANGUAGE
+        has_subtitles = channel in self.record.real_channels
         stage_counts = {"video": 1, language: 2, "captions": 3 if has_subtitles else 2}
         for index, bundle in sorted(bundles.items()):
             found: list[Violation] = []

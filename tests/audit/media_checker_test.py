@@ -13,9 +13,10 @@ from check_browser import ADTS_HEADER_SIZE
 from checker import Checker
 from media_clients import AUDIO_SOURCE, VIDEO_SOURCE
 from media_decoder import decode_fragments
-from protocol import (AUDIO, FALLBACK, FALLBACK_EPOCH, KEYFRAME, LANGUAGES, UNTRANSLATED, VIDEO, WITHHELD,
-                      Bundle, ChannelDescription, Cursor, EndOfStream, OutputDelays, OutputUnit, TrackHeader,
-                      Unit, WatchAccepted, WatchRequest, compute_crc32c, decode_message, encode_frame)
+from protocol import (AUDIO, FALLBACK, FALLBACK_EPOCH, KEYFRAME, MEDIA_LANGUAGES, UNTRANSLATED, VIDEO,
+                      WITHHELD, Bundle, ChannelDescription, Cursor, EndOfStream, OutputDelays, OutputUnit,
+                      TrackHeader, Unit, WatchAccepted, WatchRequest, compute_crc32c, decode_message,
+                      encode_frame)
 from record import Client, EncoderSession, Event, HttpResponse, Record
 
 CHANNEL = "real"
@@ -62,7 +63,7 @@ def make_bundles(language: str, audio_delay_ms: int = 0, video_arguments: str = 
               for index, payload in enumerate(payloads)]
     frames.append(make_output(VIDEO, FALLBACK | WITHHELD, WITHHELD_INDEX, b"", 1))
     packets: list[OutputUnit] = []
-    flags, stage_count = 0 if language == "es" else UNTRANSLATED, 2
+    flags, stage_count = 0 if language in MEDIA_LANGUAGES else UNTRANSLATED, 2
     stream = encode_audio("-f adts", audio_delay_ms)
     while stream:
         size = int.from_bytes(stream[3:6]) >> 5 & 0x1FFF
@@ -80,9 +81,9 @@ def make_viewer(language: str, bundles: list[Bundle]) -> Client:
 
 
 def make_record() -> Record:
-    record = Record(viewers=[make_viewer(language, make_bundles(language)) for language in LANGUAGES],
+    record = Record(viewers=[make_viewer(language, make_bundles(language)) for language in MEDIA_LANGUAGES],
                     real_channels={CHANNEL}, encoder_sessions=[EncoderSession(CHANNEL, FRAME_COUNT)])
-    for rendition in ("video", *(f"audio-{language}" for language in LANGUAGES)):
+    for rendition in ("video", *(f"audio-{language}" for language in MEDIA_LANGUAGES)):
         add_response(record, f"{rendition}/playlist.m3u8", PLAYLIST.encode())
         add_response(record, f"{rendition}/segment-4.m4s",
                      (encode_video if rendition == "video" else encode_audio)(FRAGMENT_FORMAT))
@@ -135,7 +136,7 @@ def add_browser_viewer(record: Record, video_arguments: str = "", audio_prefix: 
     output_format = FRAGMENT_FORMAT.replace("+frag_discont", "+frag_discont+frag_every_frame")
     header, *fragments = re.split(b"(?s)(?=....moof)", encode_video(f"{output_format} {video_arguments}"))
     messages: list[Any] = [WatchRequest(CHANNEL, "es"), WatchAccepted(START),
-                           ChannelDescription("es", "en", tuple((each, 0) for each in LANGUAGES), ()),
+                           ChannelDescription("es", "en", tuple((each, 0) for each in MEDIA_LANGUAGES), ()),
                            TrackHeader(AUDIO, "mp4a.40.2", b"")]
     for bundle, fragment in zip(make_bundles("es"), fragments):
         messages += [TrackHeader(VIDEO, "avc3", header)] * (bundle.video_frames[0].unit.flags & KEYFRAME)
@@ -150,9 +151,9 @@ def add_browser_viewer(record: Record, video_arguments: str = "", audio_prefix: 
 
 ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("content_skew", lambda record: replace_viewer(record, make_bundles("es", audio_delay_ms=45))),
-    ("content_skew", lambda record: replace_file(record, "audio-ja/segment-4.m4s",
+    ("content_skew", lambda record: replace_file(record, "audio-it/segment-4.m4s",
                                                  encode_audio(FRAGMENT_FORMAT, 45))),
-    ("content_skew", lambda record: replace_file(record, "audio-ja/playlist.m3u8", b"")),
+    ("content_skew", lambda record: replace_file(record, "audio-it/playlist.m3u8", b"")),
     ("wrong_picture", lambda record: alter_frame(record, 60, payload=get_frame(30).unit.payload)),
     ("decoder_error", lambda record: alter_frame(record, 30, payload=get_frame(30).unit.payload[:60])),
     ("decoder_error", lambda record: replace_file(record, "audio-fr/segment-4.m4s", b"not media")),
@@ -163,7 +164,7 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("wrong_fallback_mark", lambda record: alter_frame(record, WITHHELD_INDEX, flags=WITHHELD)),
     ("wrong_checksum", lambda record: alter_frame(record, 5, checksum=0)),
     ("wrong_track", lambda record: alter_bundle(
-        record, 5, audio_packets=make_bundles("fr")[5].audio_packets)),
+        record, 5, audio_packets=make_bundles("en")[5].audio_packets)),
     ("wrong_timestamp", lambda record: alter_frame(record, 5, timestamp_us=5 * 33_333 + 2_000)),
     ("wrong_caption", lambda record: alter_bundle(record, 5, captions=make_bundles("es")[9].audio_packets)),
     ("missing_unit", lambda record: alter_bundle(record, 5, audio_packets=())),

@@ -104,7 +104,7 @@ class MediaScenario(Scenario):
         for encoder in self.encoders:
             self.tasks.create_task(encoder.run_until_finished())
             self.media_viewers += [self.start_viewer(WatchRequest(encoder.channel, language))
-                                   for language in LANGUAGES]
+                                   for language in self.record.get_languages(encoder.channel)]
             self.media_viewers += [self.start_viewer(WatchRequest(encoder.channel, LANGUAGES[0]), True)
                                    for _ in self.cluster.http_ports]
         await self.wait_for_processed_output()

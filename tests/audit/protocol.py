@@ -12,6 +12,8 @@ MAX_SKEW_US = 40_000
 MISSING_KEYFRAME, SUSPENDED = 2, 5
 UNIT_INTERVALS_US = (33_333, 20_000)
 LANGUAGES = ("es", "fr", "de", "ja")
+# Of channels with real media.
+MEDIA_LANGUAGES = ("es", "fr", "pt", "it")
 FRAME_HEADER = struct.Struct("<IHH")
 HEARTBEAT_FRAME = FRAME_HEADER.pack(0, 1, 2)
 FIRST_SALVAGE_BUNDLE = 1 << 48

@@ -35,7 +35,7 @@ def make_lost_record(released_count: int = EARLIEST_END_COUNT, successor_time: f
         Event(successor_time, WatchRequest(CHANNEL, LANGUAGES[0])),
         Event(successor_time, WatchAccepted(successor))], is_abandoned=True))
     record.quorum_losses.append(QuorumLoss(START.incarnation, OUTAGE))
-    for rendition in ("video", "audio-ja"):
+    for rendition in ("video", "audio-it"):
         replace_file(record, f"{rendition}/playlist.m3u8", playlist.encode())
     return record
 
@@ -46,7 +46,7 @@ def truncate_video(record: Record, frame_count: int, arguments: str = "") -> Rec
 
 
 def truncate_audio(record: Record, duration_s: float, arguments: str = "") -> Record:
-    replace_file(record, "audio-ja/segment-4.m4s",
+    replace_file(record, "audio-it/segment-4.m4s",
                  encode_audio(f"-t {duration_s} {arguments} {FRAGMENT_FORMAT}"))
     return record
 

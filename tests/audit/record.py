@@ -4,7 +4,7 @@ from bisect import bisect_left
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from protocol import ClientMessage, PublishRequest, ServerMessage, WatchRequest
+from protocol import LANGUAGES, MEDIA_LANGUAGES, ClientMessage, PublishRequest, ServerMessage, WatchRequest
 
 ClusterEvent = dict[str, Any]
 
@@ -128,6 +128,9 @@ class Record:
     # What a cursor returned during the faults, and what a new one returns after them.
     followed_events: list[ClusterEvent] = field(default_factory=list)
     final_events: list[ClusterEvent] | None = None
+
+    def get_languages(self, channel: str) -> tuple[str, ...]:
+        return MEDIA_LANGUAGES if channel in self.real_channels else LANGUAGES
 
     def measure_duration_s(self, interval: Interval) -> float:
         """Excludes the time during which the clients' event loop did not run."""

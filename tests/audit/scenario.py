@@ -317,7 +317,7 @@ class Scenario:
         for publisher in self.publishers.values():
             publisher.end_stream()
         for channel, incarnation in self.list_incarnations():
-            for language in LANGUAGES:
+            for language in self.record.get_languages(channel):
                 self.start_viewer(WatchRequest(channel, language, Cursor(incarnation, 0), True))
         await self.wait_for_clients()
         for request in {viewer.request for viewer in self.viewers if viewer.has_salvage}:

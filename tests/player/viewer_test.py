@@ -165,7 +165,7 @@ class ViewerTest(unittest.TestCase):
         self.session.open_player("transport=hls")
         # One player does not poll. Later, the script would miss polls whose text is already being read.
         self.evaluate_expression(COUNT_BLOCKING_REQUESTS_SCRIPT)
-        self.evaluate_expression("""window.players = [player, ...['es', 'fr', 'de'].map((language) =>
+        self.evaluate_expression("""window.players = [player, ...['es', 'fr', 'pt'].map((language) =>
             new player.constructor(document.body.appendChild(document.createElement('video')),
             { language, ...Object.fromEntries(new URLSearchParams(location.search)) }))]""")
         self.wait_for_page("players.every(({ state }) => state == 'live')")

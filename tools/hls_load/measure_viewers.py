@@ -21,7 +21,7 @@ from collections.abc import Generator
 from contextlib import ExitStack
 from pathlib import Path
 
-LANGUAGES = ("es", "fr", "de", "ja")
+LANGUAGES = ("es", "fr", "pt", "it")
 WARMUP_S = 4
 # The headers that Chromium sends.
 REQUEST_FORMAT = (

@@ -52,7 +52,7 @@ inline StageConfig get_captions_config() {
   return {.kind = "captions", .cpu_per_unit = 50us, .max_latency = media_stage_max_latency};
 }
 
-/// Translates English into Spanish. Its input has not passed `denoise`, which would add recognition errors.
+/// Translates English. Its input has not passed `denoise`, which would add recognition errors.
 inline StageConfig get_translate_config() {
   return {.kind = "translate",
           .parameters = R"({"suppression_db":15})",
@@ -80,7 +80,7 @@ inline bool is_bundled_program(const StageConfig& stage) {
          stage.kind == "detect_faces" || stage.kind == "render";
 }
 
-/// For a language that has no translator.
+/// For the source language, if a stage that runs per language does not support it.
 inline StageConfig get_untranslated_config() {
   return {.kind = std::string(untranslated_stage_kind), .max_latency = 10ms};
 }

@@ -18,12 +18,15 @@ namespace tracksplit {
 namespace {
 
 constexpr Duration report_interval = 1s;
+/// Of the built-in pipelines.
+constexpr std::array default_languages{"es", "fr", "pt", "it", "de", "ja"};
 
 struct WatchFlags {
   std::string channel;
   std::vector<std::string> edges{get_loopback_address(default_ports::edge),
                                  get_loopback_address(default_ports::edge + 1)};
-  std::vector<std::string> languages{"es", "fr", "de", "ja"};
+  /// Empty selects those of default_languages that the channel has.
+  std::vector<std::string> languages;
   std::string token;
   EventLoopOptions loop;
   double duration_s = 0;
@@ -77,7 +80,10 @@ class OutputMonitor {
   }
 
   bool is_finished() const { return is_finished_; }
-  bool is_successful() const { return incarnation_ != ChannelId::none && !has_failed_; }
+  bool is_successful() const { return is_absent() || (incarnation_ != ChannelId::none && !has_failed_); }
+  /// The channel lacks this default language.
+  bool is_absent() const { return absence_.has_value(); }
+  const std::optional<Error>& get_absence() const { return absence_; }
 
  private:
   void handle_accepted(const WatchAccepted& accepted) {
@@ -92,6 +98,10 @@ class OutputMonitor {
   void handle_finished(const std::optional<Error>& error) {
     print_report();
     is_finished_ = true;
+    if (error && error->code == ErrorCode::unknown_language && flags_.languages.empty()) {
+      absence_ = error;
+      return;
+    }
     has_failed_ |= error.has_value();
     error ? spdlog::error("{}: {}", language_, error->message) : spdlog::info("{}: end of stream", language_);
   }
@@ -181,6 +191,7 @@ class OutputMonitor {
   bool is_interrupted_ = false;
   bool is_finished_ = false;
   bool has_failed_ = false;
+  std::optional<Error> absence_;
   Viewer viewer_;
 };
 
@@ -197,7 +208,9 @@ void run_watch(const WatchFlags& flags) {
     }
   };
   std::list<OutputMonitor> monitors;
-  for (const std::string& language : flags.languages) {
+  std::vector<std::string> languages = flags.languages;
+  if (languages.empty()) languages.assign(default_languages.begin(), default_languages.end());
+  for (const std::string& language : languages) {
     monitors.emplace_back(loop, flags, language, print_line, [&] {
       if (std::ranges::all_of(monitors, &OutputMonitor::is_finished)) loop.stop();
     });
@@ -210,6 +223,9 @@ void run_watch(const WatchFlags& flags) {
   for (const int signal_number : {SIGINT, SIGTERM}) loop.on_signal(signal_number, [&] { loop.stop(); });
   loop.run();
   if (output_error) std::rethrow_exception(output_error);
+  if (const std::optional<Error>& error = monitors.front().get_absence();
+      error && std::ranges::all_of(monitors, &OutputMonitor::is_absent))
+    throw std::runtime_error(error->message + "; select some with --languages");
   if (!std::ranges::all_of(monitors, &OutputMonitor::is_successful)) throw CLI::RuntimeError(1);
 }
 
@@ -222,7 +238,10 @@ void add_watch_command(CLI::App& app) {
   command->option_defaults()->always_capture_default();
   command->add_option("channel", flags->channel, "Channel name")->required();
   add_address_list_option(*command, "--edges", flags->edges, "HOST:PORT of edges");
-  command->add_option("--languages", flags->languages, "Outputs to watch, comma-separated")
+  command
+      ->add_option(
+          "--languages", flags->languages,
+          "Outputs to watch, comma-separated (default: those of es, fr, pt, it, de and ja that it has)")
       ->delimiter(',')
       ->allow_extra_args(false);
   add_token_option(*command, flags->token, "Playback token");

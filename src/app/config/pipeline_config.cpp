@@ -71,7 +71,6 @@ PipelineConfig read_pipeline(const ConfigTable& table) {
   PipelineConfig pipeline;
   if (!table.read("name", pipeline.name)) table.reject_key("name", "is required");
   read_enum(table, "format", pipeline.format, {"synthetic", "h264_aac"});
-  table.read("languages", pipeline.languages);
   table.read("audio_output", pipeline.audio_output);
   table.read("caption_output", pipeline.caption_output);
   table.read("subtitle_output", pipeline.subtitle_output);
@@ -79,6 +78,7 @@ PipelineConfig read_pipeline(const ConfigTable& table) {
   add_default_original_output(pipeline);
   table.read("original_output", pipeline.original_output);
   table.read("source_language", pipeline.source_language);
+  if (!table.read("languages", pipeline.languages)) set_default_languages(pipeline);
   table.reject_unknown_keys();
   try {
     validate_pipeline(pipeline);

@@ -43,6 +43,10 @@ target_link_libraries(tracksplit_face_tracker PUBLIC tracksplit_video_coding XNN
 add_library(tracksplit_video_effects STATIC blur.cpp overlay.cpp text_image.cpp)
 target_link_libraries(tracksplit_video_effects PUBLIC tracksplit_video_coding PRIVATE PkgConfig::pangocairo)
 
+add_library(tracksplit_translation STATIC
+  glossary.cpp sentence_queue.cpp translation_model.cpp wav_file.cpp word_tokens.cpp)
+target_link_libraries(tracksplit_translation PUBLIC tracksplit_stages absl::strings)
+
 add_custom_target(stage_programs)
 function(add_media_program name)
   add_executable(${name} ${ARGN})
@@ -79,5 +83,6 @@ target_include_directories(tracksplit-stage-transcribe SYSTEM PRIVATE
   ${POCKETSPHINX_INCLUDE_DIRECTORY} ${SPHINXBASE_INCLUDE_DIRECTORY})
 target_link_libraries(tracksplit-stage-transcribe PRIVATE pocketsphinx sphinxbase)
 
-add_stage_program(translate speech_translator.cpp translation_queue.cpp)
+add_stage_program(translate apertium_translator.cpp filter_process.cpp)
+target_link_libraries(tracksplit-stage-translate PRIVATE tracksplit_translation)
 target_compile_definitions(tracksplit-stage-translate PRIVATE BOOST_PROCESS_USE_STD_FS)

@@ -3,6 +3,7 @@
 #include <array>
 #include <vector>
 
+#include "base/core/time.h"
 #include "media/stages/ffmpeg.h"
 
 namespace tracksplit {
@@ -16,6 +17,8 @@ using ChannelSamples = std::array<float, samples_per_packet>;
 struct AudioBlock {
   int sample_rate = 0;
   std::vector<ChannelSamples> channels;
+
+  Duration get_duration() const { return Duration(1s) * samples_per_packet / sample_rate; }
 };
 
 struct SampleFormat {

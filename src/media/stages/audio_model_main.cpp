@@ -9,10 +9,7 @@
 namespace tracksplit {
 namespace {
 
-constexpr int min_sample_rate = 8000;
-constexpr int max_sample_rate = 96'000;
 constexpr int max_delay_block_count = 8;
-constexpr int max_speech_duration_s = 60;
 constexpr float full_scale = 32768;
 
 class ProgramModel final : public AudioModel {
@@ -28,7 +25,8 @@ class ProgramModel final : public AudioModel {
     if (traits_.replaces_audio) {
       traits_.delay_block_count = declaration.take_integer("delay_block_count", 0, 0, max_delay_block_count);
     } else {
-      sample_rate_ = declaration.take_integer("sample_rate", 16'000, min_sample_rate, max_sample_rate);
+      sample_rate_ =
+          declaration.take_integer("sample_rate", 16'000, min_speech_sample_rate, max_speech_sample_rate);
     }
     declaration.reject_unused_keys();
   }
@@ -107,7 +105,8 @@ class ProgramModel final : public AudioModel {
     if (!description.contains("sample_rate") || !description.contains("sample_count"))
       throw std::runtime_error("the speech of a sentence needs sample_rate and sample_count");
     StageParameters fields(description);
-    const int sample_rate = fields.take_integer("sample_rate", 0, min_sample_rate, max_sample_rate);
+    const int sample_rate =
+        fields.take_integer("sample_rate", 0, min_speech_sample_rate, max_speech_sample_rate);
     return {sample_rate,
             read_samples(fields.take_integer("sample_count", 0, 0, max_speech_duration_s * sample_rate))};
   }

@@ -19,6 +19,10 @@ struct TimedText {
   bool operator==(const TimedText&) const = default;
 };
 
+inline constexpr int min_speech_sample_rate = 8000;
+inline constexpr int max_speech_sample_rate = 96'000;
+inline constexpr int max_speech_duration_s = 60;
+
 /// Mono samples.
 struct Speech {
   int sample_rate = 0;

@@ -39,6 +39,12 @@ nlohmann::json StageParameters::take_object(const std::string& key, const nlohma
   return value;
 }
 
+nlohmann::json StageParameters::take_array(const std::string& key) {
+  nlohmann::json value = take_value(key, nlohmann::json::array());
+  if (!value.is_array()) throw_invalid_value(key, value, "an array");
+  return value;
+}
+
 void StageParameters::reject_unused_keys() const {
   if (!unused_.empty()) throw std::invalid_argument("unknown parameter " + unused_.begin().key());
 }

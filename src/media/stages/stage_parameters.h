@@ -17,12 +17,14 @@ class StageParameters {
   std::string take_choice(const std::string& key, const std::vector<std::string>& choices);
   /// Returns the JSON object at `key`.
   nlohmann::json take_object(const std::string& key, const nlohmann::json& default_value);
+  /// Returns the JSON array at `key`, by default an empty one.
+  nlohmann::json take_array(const std::string& key);
+  /// Returns the value at `key`, of any type.
+  nlohmann::json take_value(const std::string& key, const nlohmann::json& default_value);
   /// Throws if a key has not been taken, so that a misspelled one is not ignored.
   void reject_unused_keys() const;
 
  private:
-  nlohmann::json take_value(const std::string& key, const nlohmann::json& default_value);
-
   nlohmann::json unused_;
 };
 

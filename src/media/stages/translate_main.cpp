@@ -1,53 +1,65 @@
-// tracksplit-stage-translate: translates and speaks the final sentences of its input stage.
+// tracksplit-stage-translate: translates the final sentences of its input stage with Apertium, and speaks
+// them with eSpeak NG.
 
-#include "media/stages/audio_model.h"
-#include "media/stages/noise_suppressor.h"
-#include "media/stages/translation_queue.h"
+#include <regex>
+
+#include "media/stages/apertium_translator.h"
+#include "media/stages/filter_process.h"
+#include "media/stages/translation_model.h"
+#include "media/stages/wav_file.h"
 
 namespace tracksplit {
 namespace {
 
-TranslatorConfig take_translator_config(StageStart& start) {
+/// Debian has no pair from English to the last three, so they are translated from the Spanish.
+constexpr const char* default_translators = R"({
+  "es": {"mode": "eng-spa"},
+  "fr": {"mode": "eng-spa es-fr"},
+  "pt": {"mode": "eng-spa es-pt_BR", "voice": "pt-br"},
+  "it": {"mode": "eng-spa spa-ita"}})";
+
+StageParameters take_translator_entry(StageStart& start) {
   const nlohmann::json translators =
-      start.parameters.take_object("translators", {{"es", {{"mode", "eng-spa"}, {"voice", "es"}}}});
-  if (!translators.contains(start.language)) {
+      start.parameters.take_object("translators", nlohmann::json::parse(default_translators));
+  if (!translators.contains(start.language))
     throw std::invalid_argument("parameter translators has no entry for language=" + start.language);
-  }
-  StageParameters entry(StageParameters(translators).take_object(start.language, {}));
-  TranslatorConfig config{.mode = entry.take_text("mode", ""),
-                          .voice = entry.take_text("voice", start.language)};
-  entry.reject_unused_keys();
-  return config;
+  return StageParameters(StageParameters(translators).take_object(start.language, {}));
 }
 
-class TranslateModel final : public AudioModel {
+class SpeechTranslator {
  public:
-  explicit TranslateModel(StageStart& start) : queue_(take_translator_config(start), start.parameters) {
-    const int suppression_db =
-        start.parameters.take_integer("suppression_db", 0, 0, NoiseSuppressor::max_suppression_db);
-    if (suppression_db != 0) suppressor_.emplace(suppression_db);
+  SpeechTranslator(StageStart& start, StageParameters entry)
+      : glossary_(start.parameters, start.language),
+        translator_(entry.take_text("mode", "")),
+        voice_(entry.take_text("voice", start.language)) {
+    entry.reject_unused_keys();
+    if (const nlohmann::json entries = get_sales_glossary(); entries.front().contains(start.language))
+      glossary_.add_entries(entries);
   }
 
-  Traits get_traits() const override {
-    return {.delay_block_count = suppressor_ ? NoiseSuppressor::delay_block_count : 0};
+  /// Apertium takes 100 to 200 MB, so a show without speech does not start it.
+  void translate_sentence(Sentence& sentence) {
+    const std::vector<TextSpan> spans = glossary_.split_sentence(sentence.text);
+    sentence.text = spans.empty() ? "" : translator_.translate_sentence(spans);
+    // Apertium starts first, because it would otherwise inherit the input of eSpeak NG and keep it open.
+    const std::string spoken_text = spell_currency(sentence.text);
+    const std::string wav_file =
+        FilterProcess("espeak-ng voice=" + voice_, "espeak-ng", {"-v", voice_, "--stdin", "--stdout"})
+            .run_to_end(spoken_text);
+    if (!wav_file.empty()) sentence.speech = parse_wav_file(wav_file);
   }
-
-  void process_block(AudioBlock& block, SourceTime timestamp, std::vector<Sentence>& sentences) override {
-    if (suppressor_) suppressor_->suppress_noise(block);
-    for (Sentence& sentence : std::exchange(sentences, {})) {
-      if (sentence.is_final) queue_.add_text(std::move(sentence.text), timestamp);
-    }
-    if (auto translation = queue_.take_translation(Duration(1s) * samples_per_packet / block.sample_rate))
-      sentences.push_back(std::move(*translation));
-  }
-
-  SourceTime get_replay_time() const override { return queue_.get_replay_time(); }
-  void handle_restart(SourceTime /*timestamp*/) override { queue_.discard_texts(); }
-  void finish_stream() override { queue_.finish_translation(); }
 
  private:
-  TranslationQueue queue_;
-  std::optional<NoiseSuppressor> suppressor_;
+  /// eSpeak NG would read the name of the sign, before the amount.
+  std::string spell_currency(const std::string& text) {
+    static const std::regex price(R"(\$(\d+(\.\d+)?))");
+    if (!std::regex_search(text, price)) return text;
+    return std::regex_replace(text, price, "$1 " + translator_.translate_phrase("dollars"));
+  }
+
+  Glossary glossary_;
+  ApertiumTranslator translator_;
+  const std::string voice_;
 };
 
 }  // namespace
@@ -55,5 +67,9 @@ class TranslateModel final : public AudioModel {
 
 int main() {
   using namespace tracksplit;
-  return run_audio_model(make_audio_model<TranslateModel>);
+  return run_audio_model([](StageStart& start) {
+    const auto translator = std::make_shared<SpeechTranslator>(start, take_translator_entry(start));
+    return std::make_unique<TranslationModel>(
+        start.parameters, std::bind_front(&SpeechTranslator::translate_sentence, translator));
+  });
 }

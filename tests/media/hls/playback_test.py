@@ -37,7 +37,7 @@ from local_cluster import LocalCluster, wait_until
 
 SPEECH = "welcome to the show. today we have three new products for you."
 SPEECH_SOURCE = f"flite=text='{SPEECH}':voice=slt,apad=pad_dur=1,aloop=-1:999999"
-LANGUAGES = ("original", "es", "fr", "de", "ja")
+LANGUAGES = ("original", "es", "fr", "pt", "it")
 # Media time is source time plus this margin.
 MEDIA_TIME_MARGIN_S = 10
 SEGMENT_WINDOW_S = 2.25
@@ -562,13 +562,12 @@ class PlaybackTest(unittest.TestCase):
         expect_playback("start")
 
         self.assertEqual(evaluate("[...language.options].map((option) => option.text)"),
-                         ["English (original)", "Spanish", "French (untranslated)", "German (untranslated)",
-                          "Japanese (untranslated)"])
+                         ["English (original)", "Spanish", "French", "Portuguese", "Italian"])
         self.assertEqual(evaluate("language.value"), "original")
         evaluate("player.hls.on(Hls.Events.FRAG_BUFFERED, (_, {frag, part}) => "
                  "frag.type == 'audio' && (window.audioUrl = (part ?? frag).url));"
-                 "language.value = 'de'; language.dispatchEvent(new Event('change'))")
-        wait_for_page("audioUrl.includes('/audio-de/')")
+                 "language.value = 'pt'; language.dispatchEvent(new Event('change'))")
+        wait_for_page("audioUrl.includes('/audio-pt/')")
         expect_playback("language switch")
 
         wait_for_page("[...video.textTracks].some((track) => track.mode == 'showing' && "

@@ -21,10 +21,13 @@ PipelineConfig make_synthetic_pipeline() {
   return make_synthetic_pipeline({make_synthetic_stage_config(default_video_work), audio, audio, audio});
 }
 
+std::vector<std::string> list_bundled_languages() { return {"es", "fr", "pt", "it"}; }
+
 PipelineConfig make_media_pipeline() {
   PipelineConfig pipeline{
       .name = "media",
       .format = MediaFormat::h264_aac,
+      .languages = list_bundled_languages(),
       .stages = {{.name = "video",
                   .source = Source::video,
                   .config = get_face_blur_config(),
@@ -37,12 +40,12 @@ PipelineConfig make_media_pipeline() {
                   .input = "transcribe",
                   .is_per_language = true,
                   .config = get_translate_config(),
-                  .supported_languages = {"es"}},
+                  .supported_languages = list_bundled_languages()},
                  {.name = "subtitles",
                   .input = "translate",
                   .is_per_language = true,
                   .config = get_captions_config(),
-                  .supported_languages = {"es"}}}};
+                  .supported_languages = list_bundled_languages()}}};
   pipeline.subtitle_output = "subtitles";
   pipeline.original_output = "denoise";
   pipeline.source_language = "en";
@@ -63,6 +66,19 @@ void add_default_original_output(PipelineConfig& pipeline) {
     return;
   if (original == nullptr) original = recognizer;
   if (!original->is_per_language) pipeline.original_output = original->name;
+}
+
+void set_default_languages(PipelineConfig& pipeline) {
+  const PipelineStage* output = find_stage(pipeline, pipeline.audio_output);
+  if (pipeline.format != MediaFormat::h264_aac || output == nullptr) return;
+  if (!output->supported_languages.empty()) {
+    pipeline.languages = output->supported_languages;
+  } else if (output->config.kind == get_translate_config().kind) {
+    pipeline.languages = list_bundled_languages();
+  } else if (!output->is_per_language) {
+    pipeline.languages = {pipeline.source_language.empty() ? std::string(original_language)
+                                                           : pipeline.source_language};
+  }
 }
 
 bool blurs_faces(const PipelineConfig& pipeline) {

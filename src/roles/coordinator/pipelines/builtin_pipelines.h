@@ -17,12 +17,17 @@ PipelineConfig make_synthetic_pipeline(const DefaultStages& stages);
 /// The same with the default synthetic work.
 PipelineConfig make_synthetic_pipeline();
 
+/// The languages for which the bundled translator has a default engine and voice.
+std::vector<std::string> list_bundled_languages();
 /// The bundled stages for H.264 and AAC, named "media", as docs/integrating/stages.md shows them.
 PipelineConfig make_media_pipeline();
 
 /// If the bundled translator gives `pipeline` its audio, offers the English audio that it reads as the
 /// original, unless that is the input of a private stage.
 void add_default_original_output(PipelineConfig& pipeline);
+
+/// For a configured pipeline that lists no `languages`: selects those that its real audio can be in.
+void set_default_languages(PipelineConfig& pipeline);
 
 /// The video stage is the bundled blur, and its fallback is withheld.
 bool blurs_faces(const PipelineConfig& pipeline);

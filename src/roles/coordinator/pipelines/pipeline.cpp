@@ -55,7 +55,8 @@ bool has_track(const PipelineConfig& pipeline, const PipelineStage& stage, const
   if (stage.name == pipeline.subtitle_output)
     return is_supported && (input == nullptr || supports_language(*input, language));
   if (is_supported) return true;
-  if (stage.name == pipeline.caption_output || stage.config.privacy) return false;
+  if (language != pipeline.source_language || stage.name == pipeline.caption_output || stage.config.privacy)
+    return false;
   // Viewers get the original output anyway.
   return !is_private(pipeline, stage) || (input != nullptr && input->name == pipeline.original_output);
 }

@@ -16,8 +16,8 @@ struct PipelineStage {
   /// One track per language of the channel. Required if `input` runs per language.
   bool is_per_language = false;
   StageConfig config;
-  /// Empty allows all. The track of any other language passes its input on, marked as untranslated,
-  /// if has_track() allows that.
+  /// Empty allows all. The track of the source language may pass its input on, marked as untranslated, if
+  /// has_track() allows that.
   std::vector<std::string> supported_languages;
   /// Video only: added to `config.cpu_per_unit` for each million pixels of a picture.
   Duration cpu_per_megapixel{};
@@ -64,8 +64,8 @@ const std::string& get_untranslated_input(const PipelineConfig& pipeline, const 
 bool supports_language(const PipelineStage& stage, const std::string& language);
 /// Whether `stage` or one before it in its chain has `privacy`.
 bool is_private(const PipelineConfig& pipeline, const PipelineStage& stage);
-/// False if the track of `stage` for `language`, or one that it reads, would pass audio on as captions, or
-/// would pass on the input of a private stage.
+/// False if the track of `stage` for `language`, or one that it reads, would pass audio on as captions or as
+/// another language, or would pass on the input of a private stage.
 bool has_track(const PipelineConfig& pipeline, const PipelineStage& stage, const std::string& language);
 
 }  // namespace tracksplit

@@ -104,24 +104,30 @@ std::optional<TrackIndex> add_source_language_track(ChannelConfig& config, const
   return config.tracks.size() - 1;
 }
 
-/// Leaves out the languages whose audio would be the input of a private stage. Only those that the pipeline
-/// does not list are refused, because a request may have got the others as its default.
+/// Leaves out the languages that the pipeline cannot produce, because a token or a stored request may list
+/// those of an earlier pipeline. The request is refused if none remains, or if it adds one that a private
+/// stage does not support.
 std::vector<std::string> select_languages(const ChannelRequest& request, const PipelineConfig& pipeline) {
   std::vector<std::string> languages = request.languages.empty() ? pipeline.languages : request.languages;
   validate_languages(languages);
-  if (!pipeline.original_output.empty()) std::erase(languages, original_language);
+  const bool has_original = !pipeline.original_output.empty();
+  const bool requests_original = has_original && std::erase(languages, original_language) != 0;
+  const PipelineStage& output = *find_stage(pipeline, pipeline.audio_output);
+  const auto is_supported = [&](const std::string& language) {
+    return has_track(pipeline, output, language);
+  };
   std::vector<std::string> selected;
+  std::ranges::copy_if(languages, std::back_inserter(selected), is_supported);
   for (const std::string& language : languages) {
-    if (has_track(pipeline, *find_stage(pipeline, pipeline.audio_output), language)) {
-      selected.push_back(language);
+    const bool is_listed = std::ranges::count(pipeline.languages, language) != 0;
+    const bool has_other_output = !selected.empty() || requests_original || (has_original && is_listed);
+    if (is_supported(language) || (has_other_output && (is_listed || !is_private(pipeline, output))))
       continue;
-    }
-    const bool is_only_output =
-        selected.empty() && language == languages.back() && pipeline.original_output.empty();
-    require_condition(
-        std::ranges::count(pipeline.languages, language) != 0 && !is_only_output,
-        "language \"{}\" is not in the supported_languages of a private stage of pipeline \"{}\"", language,
-        pipeline.name);
+    std::vector<std::string> supported;
+    std::ranges::copy_if(pipeline.languages, std::back_inserter(supported), is_supported);
+    throw std::invalid_argument(
+        fmt::format("language \"{}\" is not in the supported_languages of pipeline \"{}\", which offers [{}]",
+                    language, pipeline.name, fmt::join(supported, ", ")));
   }
   return selected;
 }

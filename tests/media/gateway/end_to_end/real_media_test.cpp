@@ -83,7 +83,7 @@ class RealMediaTest : public testing::Test {
 
   void SetUp() override {
     ASSERT_TRUE(cluster.wait_until_ready());
-    for (const char* language : {"original", "es", "fr", "de", "ja"})
+    for (const char* language : {"original", "es", "fr", "pt", "it"})
       recordings.emplace_back(loop, cluster, language);
   }
   void TearDown() override {
@@ -288,14 +288,15 @@ class VoiceOverTest : public RealMediaTest {
 
 TEST_F(VoiceOverTest, DoesNotShiftTheOriginalAudio) {
   constexpr size_t duration_s = 14;
-  // The recognizer cannot hear the beep, so only speech makes the Spanish output mix in a translation.
+  // The recognizer cannot hear the beep, so only speech makes an output mix in a translation.
   start_encoder("rtmp", {.duration_s = duration_s,
                          .extra_arguments = "-af flite=text=welcome-to-the-show:voice=slt,volume=0.3,"
                                             "apad=pad_dur=1.5,aloop=-1:999999,aresample=48000[speech];"
                                             "[in][speech]amix=normalize=0:duration=first"});
   expect_synchronized_outputs(duration_s * frame_rate);
   for (const Recording& recording : recordings) EXPECT_EQ(recording.analysis.beep_times.size(), duration_s);
-  EXPECT_TRUE(has_voice_over(std::next(recordings.begin())->analysis, recordings.front().analysis));
+  for (const Recording& recording : recordings | std::views::drop(1))
+    EXPECT_TRUE(has_voice_over(recording.analysis, recordings.front().analysis));
 }
 
 /// The disks briefly carry less than an older channel needs by itself.

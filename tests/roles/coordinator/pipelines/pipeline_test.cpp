@@ -88,17 +88,39 @@ TEST(PipelineTest, OnlyCaptionsAndTranslatedLanguagesDependOnTheTranscript) {
     return config.tracks.at(config.tracks.at(track).input.value()).name;
   };
   EXPECT_EQ(std::ranges::find(config.tracks, "transcribe", &TrackConfig::name)->input, std::nullopt);
-  EXPECT_EQ(get_input_name(config.outputs.at(1).audio_track), "transcribe");
-  EXPECT_EQ(get_input_name(config.outputs.at(2).caption_track.value()), "transcribe");
-  EXPECT_EQ(get_input_name(config.outputs.at(2).audio_track), "denoise");
-  EXPECT_EQ(config.tracks.at(config.outputs.at(2).audio_track).stage.kind, "untranslated");
+  EXPECT_EQ(config.tracks.at(config.outputs.at(0).audio_track).input, std::nullopt);
+  EXPECT_EQ(get_input_name(config.outputs.at(0).caption_track.value()), "transcribe");
+  std::vector<std::string> languages;
+  for (const OutputConfig& output : std::span(config.outputs).subspan(1)) {
+    languages.push_back(output.language);
+    EXPECT_EQ(config.tracks.at(output.audio_track).stage.kind, "translate");
+    EXPECT_EQ(get_input_name(output.audio_track), "transcribe");
+    EXPECT_EQ(get_input_name(output.caption_track.value()), "translate." + output.language);
+  }
+  EXPECT_THAT(languages, testing::ElementsAre("es", "fr", "pt", "it"));
+}
+
+TEST(PipelineTest, NoOutputHasTheNameOfALanguageThatItIsNotIn) {
+  ChannelRequest request = make_request("news");
+  request.format = MediaFormat::h264_aac;
+  request.languages = {"es", "de", "en", "ja"};
+  const ChannelConfig config = expand_request(request, {make_media_pipeline()}, 30s);
+  ASSERT_THAT(config.outputs, testing::ElementsAre(testing::Field(&OutputConfig::language, "original"),
+                                                   testing::Field(&OutputConfig::language, "es"),
+                                                   testing::Field(&OutputConfig::language, "en")));
+  const TrackConfig& english = config.tracks.at(config.outputs[2].audio_track);
+  EXPECT_EQ(english.stage.kind, "untranslated");
+  EXPECT_EQ(config.tracks.at(english.input.value()).name, "denoise");
+  request.languages = {"de"};
+  EXPECT_THAT([&] { expand_request(request, {make_media_pipeline()}, 30s); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("which offers [es, fr, pt, it]")));
 }
 
 TEST(PipelineTest, OnlyTranslatedLanguagesGetASubtitleTrack) {
   PipelineConfig pipeline = make_media_pipeline();
   ChannelRequest request = make_request("news");
   request.format = MediaFormat::h264_aac;
-  request.languages = {"fr", "es", "de"};
+  request.languages = {"en", "es", "de"};
   // Either its own languages or those of its input limit the stage.
   for (const auto& supported_languages : {std::vector<std::string>{"es"}, {}}) {
     pipeline.stages.back().supported_languages = supported_languages;
@@ -108,9 +130,9 @@ TEST(PipelineTest, OnlyTranslatedLanguagesGetASubtitleTrack) {
     names.reserve(config.outputs.size());
     for (const OutputConfig& output : config.outputs)
       names.push_back(config.tracks.at(*output.caption_track).name);
-    EXPECT_THAT(names, testing::ElementsAre("captions", "captions", "subtitles.es", "captions"));
+    EXPECT_THAT(names, testing::ElementsAre("captions", "captions", "subtitles.es"));
     EXPECT_EQ(config.tracks.back().input, config.outputs[2].audio_track);
-    EXPECT_EQ(config.tracks.size(), 8);
+    EXPECT_EQ(config.tracks.size(), 7);
   }
   pipeline.subtitle_output = "captions";
   EXPECT_THAT([&] { validate_pipeline(pipeline); },

@@ -61,7 +61,8 @@ TEST(PrivacyTest, DefaultOriginalOutputAndOtherLanguagesNeedAPrivateStageBeforeT
     get_stage(pipeline, "transcribe").input = "denoise";
     get_stage(pipeline, private_stage).config.privacy = true;
     add_default_original_output(pipeline);
-    EXPECT_EQ(list_languages(expand_pipeline(pipeline)).size(), private_stage == "denoise" ? 5 : 1);
+    pipeline.languages = {"es", "en"};
+    EXPECT_EQ(list_languages(expand_pipeline(pipeline)).size(), private_stage == "denoise" ? 3 : 1);
   }
 }
 
