@@ -9,7 +9,7 @@ import media_decoder
 from check_admin import check_events, check_parameter_changes
 from check_browser import check_descriptions, check_fragments
 from check_hls import HlsHistory
-from check_media import TRANSLATED_LANGUAGE, check_marks, check_media_output, check_sequences, list_units
+from check_media import check_marks, check_media_output, check_sequences, list_units
 from check_publishers import (ACKNOWLEDGED, SourceHistory, SourceUnit, UnitKey, Violation, check_last_message,
                               get_unit_key)
 from check_shortages import ShortageChecker, find_shortage_end_time
@@ -95,7 +95,8 @@ class Checker:
         for response in self.record.http_responses:
             add_violations("HLS", self.hls.add_response(response))
         broadcasts = {*self.history.units, *(key[:2] for key in self.readings)}
-        for key in sorted((*key, language) for key in broadcasts for language in LANGUAGES):
+        for key in sorted((*key, language) for key in broadcasts
+                          for language in self.record.get_languages(key[0])):
             add_violations(key, self.check_readings(key))
         for key in self.outputs:
             add_violations(key, self.check_shared_video(key))
@@ -111,7 +112,7 @@ class Checker:
             return
         yield from self.check_cursors(client, request)
         if client.is_browser:
-            yield from check_descriptions(client, request.language)
+            yield from check_descriptions(client, request.language, self.record.get_languages(client.channel))
         has_fragments = client.is_browser and client.channel in self.record.real_channels
         outputs = self.fragment_outputs if has_fragments else self.outputs
         last_timestamps_us = dict(zip((VIDEO, AUDIO), request.last_timestamps_us))
@@ -195,7 +196,7 @@ class Checker:
         """The checks that need no knowledge of the source."""
         channel, _, language = key
         last_epochs: dict[tuple[str, int], Epoch] = {}
-        has_subtitles = channel in self.record.real_channels and language == TRANSLATED_LANGUAGE
+        has_subtitles = channel in self.record.real_channels
         stage_counts = {"video": 1, language: 2, "captions": 3 if has_subtitles else 2}
         for bundle in bundles:
             found = list(check_skew(bundle))

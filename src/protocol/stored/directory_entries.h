@@ -57,6 +57,8 @@ struct NodeEntry {
   bool is_avoided = false;
   /// Its peer_protocol_version; the default is that of the formats that did not store it.
   uint16_t protocol_version = 2;
+  /// Ingests and edges: "scheme://host:port" of each port for encoders or browsers.
+  std::vector<std::string> base_urls;
   /// Mergers: random and nonzero for each process.
   uint64_t boot_id = 0;
 
@@ -76,7 +78,7 @@ enum class ChannelState : uint8_t {
 /// Keeps the index of a field that formats 1 to 4 have stored, and discards its value.
 template <class Value>
 struct RetiredField {
-  Value value{};
+  Value value;
 
   void finish_decoding() { value = {}; }
   bool operator==(const RetiredField&) const = default;
@@ -85,7 +87,7 @@ struct RetiredField {
 /// What a log that a takeover has cut must not go back on.
 struct TimelineEnd {
   static constexpr size_t base_field_count = 2;
-  RetiredField<PerSource<std::optional<SourceTime>>> last_timestamps;
+  RetiredField<PerSource<std::optional<SourceTime>>> last_timestamps{};
   /// The latest sessions that another one has taken over from.
   std::vector<uint64_t> replaced_session_ids;
 
@@ -154,8 +156,8 @@ struct ChannelEntry {
   std::optional<ChannelConfig> config;
   /// Ranks the channel by age. It is `id`, unless release 0.4.0 or earlier has forked the broadcast.
   ChannelId timeline_start = ChannelId::none;
-  RetiredField<bool> is_interrupted;
-  RetiredField<bool> follows_interruption;
+  RetiredField<bool> is_interrupted{};
+  RetiredField<bool> follows_interruption{};
   /// Above every timestamp of the earlier generations; empty if none has reported a unit.
   std::optional<SourceTime> timeline_floor;
   /// The same including the latest generation. Its leader keeps it at least timeline_reservation ahead, and
@@ -172,24 +174,24 @@ struct ChannelEntry {
   bool has_per_language_captions = false;
   /// Why the cluster ends the channel for lack of capacity; otherwise empty.
   std::string shed_reason;
-  RetiredField<NodeId> last_copy;
-  RetiredField<bool> has_lost_majority;
-  RetiredField<bool> has_two_voters;
+  RetiredField<NodeId> last_copy{};
+  RetiredField<bool> has_lost_majority{};
+  RetiredField<bool> has_two_voters{};
   /// Granted by an operator. These two fields and the age give the channel's ChannelRank.
   int16_t priority = 0;
   /// The publisher sends more than it reserved, and the cluster has no capacity for a larger reservation.
   bool exceeds_reservation = false;
   /// With `has_per_language_captions`, the outputs whose captions are in the source language all the same.
   std::vector<std::string> source_caption_outputs;
-  RetiredField<Term> final_term;
-  RetiredField<LogIndex> final_index;
+  RetiredField<Term> final_term{};
+  RetiredField<LogIndex> final_index{};
   /// `channel end` has ended the broadcast, so no publisher may continue it or inherit its settings.
   bool is_ended_by_operator = false;
   /// Increases with each `channel create`, which restarts the leader's publisher_timeout.
   uint32_t hold_version = 0;
   /// The sessions before `session_id`.
   TimelineEnd previous_end;
-  RetiredField<ChannelId> unconfirmed_predecessor;
+  RetiredField<ChannelId> unconfirmed_predecessor{};
   /// No merger has the log any more, and no takeover will replace it.
   bool is_log_lost = false;
   /// The retention has passed, and the entry only keeps the operator's settings. Mergers and edges omit it.
@@ -197,8 +199,8 @@ struct ChannelEntry {
   /// Its pipeline hides less of the picture than security.publish_pipeline, so no later broadcast inherits
   /// it.
   bool is_privacy_exemption = false;
-  RetiredField<ChannelId> salvage_incarnation;
-  RetiredField<TimelineEnd> acknowledged_end;
+  RetiredField<ChannelId> salvage_incarnation{};
+  RetiredField<TimelineEnd> acknowledged_end{};
   /// Where backups wait to take over.
   std::vector<NodeId> backup_ingests;
   /// The takeovers, the oldest first. Mergers need `voters` from the last established one on.
