@@ -159,6 +159,8 @@ class Ingest::Impl {
               if constexpr (std::is_same_v<Message, ReplayRequest>) {
                 ++context_.counters.replay_count;
                 if (!message.is_for_publisher) context_.histories.handle_message(link, message);
+              } else if constexpr (std::is_same_v<Message, LogBehind>) {
+                if (message.stream.serial == 0) context_.histories.handle_log_behind(message.stream.channel);
               }
               const auto found = publishers_.find(PublisherConnection::get_stream_owner(message.stream));
               if (found != publishers_.end()) found->second->handle_message(message);
@@ -226,7 +228,7 @@ class Ingest::Impl {
   void handle_tick() {
     for (const auto& [id, publisher] : publishers_) publisher->handle_tick();
     absl::erase_if(publishers_, [](const auto& item) { return item.second->is_closed(); });
-    context_.histories.drop_expired_histories(context_.runtime.get_observed_time());
+    context_.histories.handle_tick();
     clock_announcer_.handle_tick();
   }
 

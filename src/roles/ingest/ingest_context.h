@@ -45,7 +45,8 @@ struct IngestContext {
   IngestCounters counters;
   RefusalCounter refusals;
   NodeClocks clocks{runtime};
-  SessionHistories histories{leaders};
+  TakeoverRequester::Environment takeover_environment{runtime, directory, leaders, options.links};
+  SessionHistories histories{takeover_environment};
   std::set<std::pair<ChannelId, ConnectionId>> connections_by_channel;
   /// Of each live channel's latest closed connection, so that a reconnect does not restart the measurement.
   std::map<ChannelId, RateEnforcer> rates_by_channel;

@@ -5,9 +5,8 @@
 
 namespace tracksplit {
 
-/// Measures how long a stream's leader has made no progress. It asks the coordinator for a takeover
-/// meanwhile, confirms the ingest's seal to the recovery leader, and notices if the fault may be this
-/// ingest's.
+/// Measures how long a stream's leader has made no progress. It asks for a takeover meanwhile, and notices if
+/// the fault may be this ingest's.
 class OutageMonitor {
  public:
   /// What the caller must do with the publisher.
@@ -17,7 +16,7 @@ class OutageMonitor {
 
   void record_progress();
   /// See LogBehind.
-  void record_log_behind();
+  void record_log_behind() { takeovers_.set_log_behind(true); }
   /// Seals the stream if the directory has a new generation. Call it at each change of the entry.
   void follow_entry();
   /// Call it periodically. `backlog` is how long input has waited to be sent to the leader.
@@ -27,22 +26,13 @@ class OutageMonitor {
   }
 
  private:
-  const ChannelEntry* find_entry() const {
-    return context_.directory.find_channel(stream_.get_key().channel);
-  }
-  void confirm_seal();
-  void request_takeover(Duration stall_time);
   Verdict judge_outage(const ChannelOutage& outage);
 
   IngestContext& context_;
   LeaderStream& stream_;
-  Term generation_term_{};
-  /// The last observed time at which the leader made progress or had nothing to acknowledge, or at which
-  /// `generation_term_` changed.
+  TakeoverRequester takeovers_;
+  /// The last observed time at which the leader made progress or had nothing to acknowledge.
   Instant last_progress_time_;
-  Instant generation_time_;
-  Instant next_request_time_;
-  bool is_log_behind_ = false;
   bool is_switch_advised_ = false;
 };
 

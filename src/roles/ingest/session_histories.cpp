@@ -4,8 +4,8 @@ namespace tracksplit {
 
 std::shared_ptr<SessionHistory> SessionHistories::get_history(ChannelId channel, uint64_t session_id) {
   const auto [item, is_new] = sessions_.try_emplace({channel, session_id});
-  if (is_new) leaders_.track_channel(channel);
-  item->second.close_time.reset();
+  if (is_new) environment_.leaders.track_channel(channel);
+  item->second.closure.reset();
   return item->second.history;
 }
 
@@ -23,25 +23,42 @@ void SessionHistories::handle_message(Link& link, const ReplayRequest& request) 
   item->second.history->send_replay(link, request);
 }
 
-// Without a publisher, the takeover waits for the next one.
-bool SessionHistories::is_expired(ChannelId channel, Session& session, Instant observed_time) const {
-  if (session.is_connected()) return false;
-  if (!session.history->was_accepted()) return true;
-  if (!session.close_time) session.close_time = session.outage_time = observed_time;
-  if (leaders_.describe_outage(channel, {}).has_failed_majority()) session.outage_time = observed_time;
-  return observed_time >=
-         std::min(session.outage_time + min_replay_duration, *session.close_time + publisher_timeout);
+void SessionHistories::handle_log_behind(ChannelId channel) {
+  for (auto item = sessions_.lower_bound({channel, 0});
+       item != sessions_.end() && item->first.first == channel; ++item) {
+    if (auto& closure = item->second.closure) closure->takeovers.set_log_behind(true);
+  }
 }
 
-void SessionHistories::drop_expired_histories(Instant observed_time) {
+bool SessionHistories::update_closed_session(ChannelId channel, Session& session) {
+  const SessionHistory& history = *session.history;
+  const ChannelEntry* entry = environment_.directory.find_channel(channel);
+  if (!history.was_accepted() || entry == nullptr) return false;
+  const Instant now = environment_.runtime.get_observed_time();
+  if (!session.closure) session.closure.emplace(Closure{now, now, now, {environment_, channel}});
+  Closure& closure = *session.closure;
+  const bool lacks_majority = environment_.leaders.describe_outage(channel, {}).has_failed_majority();
+  (lacks_majority ? closure.outage_time : closure.majority_time) = now;
+
+  closure.takeovers.follow_entry();
+  closure.takeovers.confirm_seal(history.get_last_timestamp());
+  // A publisher may continue a live stream at another ingest, so only that one may cause a cut.
+  const bool is_final = history.is_ended() || entry->state == ChannelState::stopping;
+  closure.takeovers.report_stall(is_final ? now - closure.majority_time : 0us, history.get_settled().term,
+                                 /*is_publishing=*/false);
+  // Otherwise the takeover waits for the next publisher.
+  return now < std::min(closure.outage_time + min_replay_duration, closure.start_time + publisher_timeout);
+}
+
+void SessionHistories::handle_tick() {
   for (auto item = sessions_.begin(); item != sessions_.end();) {
     const ChannelId channel = item->first.first;
-    if (!is_expired(channel, item->second, observed_time)) {
+    if (item->second.is_connected() || update_closed_session(channel, item->second)) {
       ++item;
       continue;
     }
     item = sessions_.erase(item);
-    leaders_.untrack_channel(channel);
+    environment_.leaders.untrack_channel(channel);
   }
 }
 

@@ -3,8 +3,8 @@
 #include <map>
 #include <memory>
 
-#include "adapters/directory/leader_tracker.h"
 #include "roles/ingest/session_history.h"
+#include "roles/ingest/takeover_requester.h"
 
 namespace tracksplit {
 
@@ -12,7 +12,7 @@ namespace tracksplit {
 /// publisher may fail together with the mergers, or continue at another ingest.
 class SessionHistories {
  public:
-  explicit SessionHistories(LeaderTracker& leaders) : leaders_(leaders) {}
+  explicit SessionHistories(const TakeoverRequester::Environment& environment) : environment_(environment) {}
 
   /// The connection holds the result while it is attached to the channel.
   std::shared_ptr<SessionHistory> get_history(ChannelId channel, uint64_t session_id);
@@ -20,23 +20,31 @@ class SessionHistories {
   void handle_leader(ChannelId channel, Link& link) const;
   /// Answers from the ring.
   void handle_message(Link& link, const ReplayRequest& request) const;
-  /// Call it periodically.
-  void drop_expired_histories(Instant observed_time);
+  /// Concerns the histories that no connection holds.
+  void handle_log_behind(ChannelId channel);
+  void handle_tick();
   size_t count_payload_bytes() const;
 
  private:
+  /// The time after a session's last connection. Times are observed times.
+  struct Closure {
+    Instant start_time;
+    /// When the log last had a majority, and when it last lacked one.
+    Instant majority_time;
+    Instant outage_time;
+    TakeoverRequester takeovers;
+  };
   struct Session {
     std::shared_ptr<SessionHistory> history = std::make_shared<SessionHistory>();
-    /// Since when no connection holds `history`, and when its log last lacked a majority. In observed time.
-    std::optional<Instant> close_time;
-    Instant outage_time;
+    std::optional<Closure> closure;
 
     bool is_connected() const { return history.use_count() > 1; }
   };
 
-  bool is_expired(ChannelId channel, Session& session, Instant observed_time) const;
+  /// Returns false if `session` has expired.
+  bool update_closed_session(ChannelId channel, Session& session);
 
-  LeaderTracker& leaders_;
+  TakeoverRequester::Environment environment_;
   /// Each tracks its channel.
   std::map<std::pair<ChannelId, uint64_t>, Session> sessions_;
 };

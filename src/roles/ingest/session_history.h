@@ -23,6 +23,7 @@ class SessionHistory {
   void send_replay(Link& link, const ReplayRequest& request) const;
 
   bool was_accepted() const { return was_accepted_; }
+  bool is_ended() const { return offer_.is_ended; }
   const SettledInput& get_settled() const { return offer_.settled; }
   /// Of the last acknowledged unit, with the session's offset.
   std::optional<SourceTime> get_last_timestamp() const {

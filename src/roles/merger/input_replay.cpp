@@ -53,7 +53,7 @@ void InputReplay::handle_message(Link& link, const ReplayOffer& offer) {
   const bool is_connected = offer.stream.serial != 0;
   // Viewers know only from a cut that the bundles of these units change.
   const bool is_log_behind = log_.input.cut_generation_number <= get_generation_number(offer.settled.term);
-  if (is_log_behind && !is_connected) return;
+  if (is_log_behind && !is_connected) return link.send(LogBehind{offer.stream});
   Session* session = find_session(offer.session_id);
   if (session == nullptr) {
     if (sessions_.size() == max_session_count) return;

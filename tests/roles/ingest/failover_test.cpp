@@ -7,6 +7,7 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Not;
 
 /// Publishes a unit of each source every 20 ms through the client library.
 class IngestFailoverTest : public FakeClusterTest {
@@ -344,6 +345,22 @@ TEST_F(IngestFailoverTest, ClosedConnectionIsStillReplayed) {
   finish_takeover(100);
   simulation.run_for(100ms);
   EXPECT_TRUE(state.logs[channel].units == published);
+}
+
+TEST_F(IngestFailoverTest, OnlyAFinalStreamAsksForATakeoverWithoutItsPublisher) {
+  start_publisher(addresses);
+  source_timer.reset();
+  publisher.reset();
+  simulation.run_for(100ms);
+  for (const size_t index : {0, 2}) crash_merger(index);
+  simulation.run_for(10s);
+  EXPECT_THAT(state.takeover_requests, IsEmpty());
+  state.channels[channel].state = ChannelState::stopping;
+  simulation.run_for(100ms);
+  EXPECT_THAT(state.takeover_requests, Not(IsEmpty()));
+  start_generation(0);
+  simulation.run_for(100ms);
+  EXPECT_THAT(state.seals, Not(IsEmpty()));
 }
 
 TEST_F(IngestFailoverTest, LaggingQuorumOnlyDelaysWithoutATakeover) {

@@ -1,0 +1,45 @@
+#include "roles/ingest/takeover_requester.h"
+
+#include "protocol/peer/takeover_messages.h"
+
+namespace tracksplit {
+
+bool TakeoverRequester::follow_entry() {
+  const ChannelEntry* entry = environment_.directory.find_channel(channel_);
+  if (entry == nullptr || entry->get_generation_term() <= generation_term_) return false;
+  generation_term_ = entry->get_generation_term();
+  generation_time_ = environment_.runtime.get_observed_time();
+  is_log_behind_ = false;
+  return true;
+}
+
+void TakeoverRequester::confirm_seal(std::optional<SourceTime> released_bound) const {
+  const ChannelEntry* entry = environment_.directory.find_channel(channel_);
+  if (entry == nullptr || entry->generations.empty()) return;
+  const GenerationEntry& generation = entry->generations.back();
+  if (generation.is_established || generation.ingest != environment_.directory.get_self_id()) return;
+  for (Link* link : environment_.leaders.list_member_links(channel_)) {
+    if (link->get_peer() == generation.get_recovery_leader())
+      link->send(IngestSealed{channel_, generation.term, released_bound});
+  }
+}
+
+void TakeoverRequester::report_stall(Duration stall_time, Term highest_term, bool is_publishing) {
+  const Timing& timing = environment_.timing;
+  const Instant now = environment_.runtime.get_observed_time();
+  stall_time = std::min(stall_time, get_generation_age());
+  // The coordinator needs the first request early, to probe the mergers before it decides.
+  if (now < next_request_time_ || (!is_log_behind_ && stall_time < timing.get_retry_delay())) return;
+  next_request_time_ =
+      now + std::max(timing.heartbeat_interval, std::min(stall_time / 5, load_report_interval));
+  environment_.directory.request_takeover(
+      {.channel = channel_,
+       .generation_term = generation_term_,
+       .highest_term = std::max(highest_term, generation_term_),
+       .stall_time = stall_time,
+       .unreachable_mergers = environment_.leaders.describe_outage(channel_, stall_time).unreachable_mergers,
+       .is_log_behind = is_log_behind_,
+       .is_publishing = is_publishing});
+}
+
+}  // namespace tracksplit
