@@ -70,7 +70,7 @@ class Viewer::Impl {
     if (bundle.index != next_index_) {
       return reject_server(fmt::format("received bundle index={}, expected {}", bundle.index, next_index_));
     }
-    const UnitsLost loss = std::exchange(next_loss_, {});
+    const UnitsLost loss = take_loss();
     if (next_index_++ < options_.cursor->next_bundle) return;
     const bool is_first_of_connection = !std::exchange(has_connection_delivered_, true);
     if (decoder_rendition_ != connection_rendition_ && has_decoder_state_ &&
@@ -96,6 +96,19 @@ class Viewer::Impl {
       connection_.set_lag_allowance(lag_.get_allowance());
     }
     if (report_loss(loss) && handlers_.on_bundle) handlers_.on_bundle(bundle);
+  }
+
+  /// Omits the time for which the viewer has received units from an earlier generation.
+  UnitsLost take_loss() {
+    UnitsLost loss = std::exchange(next_loss_, {});
+    const TrackTimestamps& last = options_.last_timestamps;
+    for (LostRange& range : loss.ranges) {
+      if (const auto timestamp = range.source == Source::video ? last.frame : last.packet)
+        range.first_timestamp = std::max(range.first_timestamp, *timestamp + 1us);
+    }
+    std::erase_if(loss.ranges,
+                  [](const LostRange& range) { return range.first_timestamp >= range.end_timestamp; });
+    return loss;
   }
 
   /// Returns false if the handler has destroyed the viewer.

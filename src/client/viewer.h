@@ -43,7 +43,7 @@ class Viewer {
     std::function<void(const ChannelSuspension& suspension)> on_suspension;
     /// With `is_adaptive`. The next bundle's video starts with a keyframe.
     std::function<void(const BundlesSkipped& skipped)> on_skip;
-    /// A takeover has found no copy of these units. The viewer may have received the first of them before it.
+    /// A takeover has found no copy of these units. It precedes the first bundle after their start.
     std::function<void(const UnitsLost& loss)> on_loss;
   };
 

@@ -276,6 +276,22 @@ TEST_F(ViewerTest, SwitchesWithoutAnInterruptionOrADuplicate) {
   EXPECT_TRUE(causes.empty());
 }
 
+TEST_F(ViewerTest, RepeatsTheRequestOfAHedgeThatIsSplicedBehindIt) {
+  start_viewer();
+  second.on_request = [](const WatchRequest&) {};
+  first.connection->send(SwitchServer{"second:1"});
+  simulation.run_for(10ms);
+  ASSERT_EQ(second.requests.size(), 1);
+  send_frames(2, 1ms);
+  first.on_request = [](const WatchRequest&) {};
+  second.connection->send(WatchAccepted{{ChannelId{6}, 12}});
+  second.connection->send(Bundle{.index = 12});
+  simulation.run_for(50ms);
+  EXPECT_THAT(indexes, ElementsAre(10, 11, 12, 13));
+  EXPECT_EQ(first.requests.back().cursor, (Cursor{ChannelId{5}, 14}));
+  EXPECT_EQ(first.requests.back().last_timestamps.frame, SourceTime(13 * 30ms));
+}
+
 TEST_F(ViewerTest, StaysIfNoOtherEdgeAccepts) {
   start_viewer();
   second.refuse_with({.code = ErrorCode::capacity_exhausted});

@@ -73,7 +73,7 @@ test('resumes with its buffer after a playlist of a stalled output has timed out
   assert.deepEqual([events, hls.startLoad.mock.callCount()], [[], 1]);
 });
 
-test('plays an ended playlist out, and then its successor, without reporting an end', async () => {
+test('plays an ended playlist out, and then the next incarnation, without reporting an end', async () => {
   const events = await endPlaylist(200, 8);
   await advanceTime(450);
   assert.deepEqual(events, []);
@@ -82,7 +82,7 @@ test('plays an ended playlist out, and then its successor, without reporting an 
 });
 
 for (const [status, expectedProblem] of [[200, 'ended'], [404, 'ended'], [503, 'reconnecting']]) {
-  test(`reports ${expectedProblem} after an ended playlist without a successor, with status=${status}`, async () => {
+  test(`reports ${expectedProblem} after an ended playlist without a next incarnation, with status=${status}`, async () => {
     const events = await endPlaylist(status, 7);
     await advanceTime(5000);
     assert.deepEqual([...new Set(events)], [expectedProblem]);

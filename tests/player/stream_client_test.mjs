@@ -3,7 +3,7 @@ import { afterEach, beforeEach, mock, test } from 'node:test';
 
 import { EdgeList } from '../../web/player/edge_list.js';
 import { StreamClient } from '../../web/player/stream_client.js';
-import { encodeInteger, encodeString, FakeWebSocket } from './fake_web_socket.mjs';
+import { encodeInteger, encodeList, encodeString, FakeWebSocket } from './fake_web_socket.mjs';
 
 const [UNAUTHORIZED, CAPACITY_EXHAUSTED, UNAVAILABLE, UNKNOWN_LANGUAGE, CURSOR_EXPIRED] = [8, 9, 10, 12, 16];
 const KEYFRAME = 1;
@@ -36,6 +36,7 @@ function startClient(options = {}) {
     onDiscontinuity: () => events.push('discontinuity'),
     onDescription: () => {},
     onBundle: ({ index }) => events.push(Number(index)),
+    onLoss: ({ track, start, end }) => events.push(`${track} lost from ${start} to ${end}`),
     onProblem: (problem) => events.push(problem),
   });
 }
@@ -124,6 +125,41 @@ test('reports a new incarnation, and ignores the connections of the old one', ()
   sockets[1].acceptRequest(1, 8).sendBundles(1);
   sockets[0].sendBundles(1, 2);
   assert.deepEqual(events, ['discontinuity', 1]);
+});
+
+test('requests again if a hedge is spliced from a position that it has passed', () => {
+  startWatching();
+  sockets[0].sendMessage(3, encodeString('c'));
+  sockets[0].sendBundles(1, 2);
+  sockets[1].acceptRequest(1, 8).sendBundles(1);
+  assert.deepEqual(events, [1, 2]);
+  assert.equal(sockets.at(-1).request.next_bundle, '3');
+  sockets.at(-1).acceptRequest(3, 8).sendBundles(3);
+  assert.deepEqual(events, [1, 2, 'discontinuity', 3]);
+});
+
+test('leaves a hedge that reaches a takeover before the cursor', () => {
+  startWatching();
+  sockets[0].sendMessage(3, encodeString('c'));
+  sockets[0].sendBundles(1, 2, 3);
+  sockets[1].acceptRequest(1).sendBundles(1);
+  sockets[1].acceptRequest(2, 8);
+  assert.deepEqual([sockets[1].isClosed, events], [true, [1, 2, 3]]);
+});
+
+test('keeps its timestamps across a takeover on its first connection', () => {
+  startWatching();
+  sockets[0].sendFrame(1, 500);
+  sockets[0].acceptRequest(0, 8).onclose();
+  assert.equal(sockets[1].request.last_frame_us, '500000');
+});
+
+test('reports the part of a lost range that follows its last frame', () => {
+  startWatching();
+  sockets[0].sendFrame(1, 500);
+  sockets[0].acceptRequest(0, 8).sendMessage(43, encodeList([[0, ...encodeInteger(8, 0), ...encodeInteger(8, 2e6)]]));
+  sockets[0].sendFrame(0, 2000);
+  assert.deepEqual(events, [1, 'discontinuity', 'video lost from 10.5 to 12', 0]);
 });
 
 test('drops a refused language or cursor', () => {

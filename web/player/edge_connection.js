@@ -4,15 +4,15 @@ import { decodeMessage, Rendition } from './messages.js';
 
 /**
  * @import { LinkMonitor } from './link_monitor.js'
- * @import { Message, TrackHeader } from './messages.js'
+ * @import { LostRange, Message, TrackHeader } from './messages.js'
  * @typedef {{incarnation: bigint, nextBundle: bigint}} Cursor
  * @typedef {Extract<Message, {type: 'header' | 'filler'}>[]} VideoPrefix
  * @typedef {Extract<Message, {type: 'bundle'}> & {videoPrefix: VideoPrefix, audioHeader: TrackHeader, rendition: number,
- *   time?: number}} Bundle
+ *   lostRanges: LostRange[], time?: number}} Bundle
  *   `time` is that of its frame, or else of its first packet.
  * @typedef {Extract<Message, {type: 'accepted'}> & {previousCursor: Cursor | null}} Acceptance
  *   `previousCursor` is the connection's position before it, or else the requested one.
- * @typedef {Exclude<Message, {type: 'header' | 'filler' | 'delays' | 'rendition' | 'bundle' | 'accepted'}> | Bundle |
+ * @typedef {Exclude<Message, {type: 'header' | 'filler' | 'delays' | 'loss' | 'rendition' | 'bundle' | 'accepted'}> | Bundle |
  *   Acceptance | {type: 'silence'} | {type: 'failure'}} EdgeEvent
  */
 
@@ -48,6 +48,8 @@ export class EdgeConnection {
   #timer = 0;
   /** @type {VideoPrefix} */
   #videoPrefix = [];
+  /** For the next bundle. @type {LostRange[]} */
+  #lostRanges = [];
   /** @type {TrackHeader | null} */
   #audioHeader = null;
   /** Until the edge names another. @type {number} */
@@ -125,6 +127,9 @@ export class EdgeConnection {
       case 'delays':
         this.#delaysMs = message.delaysMs;
         return null;
+      case 'loss':
+        this.#lostRanges = message.ranges;
+        return null;
       case 'description':
         return { ...message, delaysMs: this.#delaysMs.splice(0) };
       case 'rendition':
@@ -142,6 +147,7 @@ export class EdgeConnection {
         return {
           ...message,
           videoPrefix: this.#videoPrefix.splice(0),
+          lostRanges: this.#lostRanges.splice(0),
           audioHeader: this.#audioHeader,
           rendition: this.#rendition,
           time: (message.frames.at(-1) ?? message.packets.at(0))?.time,

@@ -87,6 +87,7 @@ export class FrameSource {
         if (isRefused) listener.onLanguageRefused(problem);
         listener.onChange();
       },
+      onLoss: (range) => listener.onLoss(range),
       onBlocked: () => this.#fallBackToHls(),
       onDescription: (description) => this.#handleDescription(description),
       onBundle: (bundle) => this.#handleBundle(bundle),

@@ -20,6 +20,7 @@ const textDecoder = new TextDecoder();
 /**
  * @typedef {Uint8Array<ArrayBuffer>} Bytes
  * @typedef {ReturnType<typeof readUnit>} Unit
+ * @typedef {ReturnType<typeof readLostRange>} LostRange
  * @typedef {NonNullable<ReturnType<typeof decodeMessage>>} Message
  * @typedef {Extract<Message, {type: 'header'}>} TrackHeader
  * @typedef {Extract<Message, {type: 'description'}>} ChannelDescription
@@ -70,6 +71,12 @@ function readUnit(reader) {
 /** @param {FieldReader} reader @returns {Unit} */
 function readCompactUnit(reader) {
   return { flags: reader.readU8(), time: reader.readSeconds() + MEDIA_TIME_MARGIN_S, payload: reader.readBytes() };
+}
+
+/** @param {FieldReader} reader */
+function readLostRange(reader) {
+  const readTime = () => reader.readSeconds() + MEDIA_TIME_MARGIN_S;
+  return { track: reader.readU8() === 0 ? 'video' : 'audio', start: readTime(), end: readTime() };
 }
 
 /** @param {FieldReader} reader @param {boolean} isCompact */
@@ -147,6 +154,8 @@ export function decodeMessage(buffer) {
       return /** @type {const} */ ({ type: 'filler', payload: reader.readBytes() });
     case 33:
       return readBundle(reader, true);
+    case 43:
+      return /** @type {const} */ ({ type: 'loss', ranges: reader.readList(readLostRange) });
     default:
       return null;
   }

@@ -22,6 +22,7 @@
  * @property {(problem: Problem | null) => void} onProblem
  * @property {() => void} onChange
  * @property {(problem: Problem) => void} onLanguageRefused The stream continues in its language.
+ * @property {(range: import('./messages.js').LostRange) => void} onLoss
  * @property {() => void} onRestart Only a new source can continue.
  *
  * @typedef {object} Source

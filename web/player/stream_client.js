@@ -15,7 +15,7 @@ import { getTokenProblem, RETRY_DELAY_MS } from './source.js';
 /**
  * @import { Bundle, Cursor, EdgeEvent } from './edge_connection.js'
  * @import { EdgeList } from './edge_list.js'
- * @import { ChannelDescription, Refusal } from './messages.js'
+ * @import { ChannelDescription, LostRange, Refusal } from './messages.js'
  * @import { Problem } from './source.js'
  *
  * @typedef {object} StreamListener
@@ -24,6 +24,7 @@ import { getTokenProblem, RETRY_DELAY_MS } from './source.js';
  * @property {(description: ChannelDescription) => void} onDescription
  * @property {() => void} onBlocked No WebSocket has ever opened, even at an edge that answers over HTTP.
  * @property {(bundle: Bundle) => void} onBundle
+ * @property {(range: LostRange) => void} onLoss A takeover has found no copy of these units.
  * @property {(problem: Problem) => void} onProblem It lasts until the next bundle.
  */
 
@@ -288,11 +289,20 @@ export class StreamClient {
     const isNew = bundle.index === this.#cursor.nextBundle;
     if (isNew && !this.#followRendition(bundle)) return this.#handleFailure(connection, 0);
     if (isNew) ++this.#cursor.nextBundle;
+    if (isNew) this.#reportLosses(bundle);
     if (isNew) this.#recordLastTimes(bundle);
     if (isNew && bundle.time !== undefined) this.#link.addBundle(performance.now(), 1000 * bundle.time);
     if (connection !== this.#current) this.#promoteConnection(connection);
     this.#handleContact();
     if (isNew) this.#listener.onBundle(bundle);
+  }
+
+  /** Omits the time for which an earlier incarnation has delivered units. @param {Bundle} bundle */
+  #reportLosses({ lostRanges }) {
+    for (const range of lostRanges) {
+      const start = Math.max(range.start, this.#lastTimes.get(range.track === 'video' ? 'last_frame_us' : 'last_packet_us') ?? -Infinity);
+      if (start < range.end) this.#listener.onLoss({ ...range, start });
+    }
   }
 
   /** @param {Bundle} bundle */

@@ -20,6 +20,7 @@ const FINAL_PROBLEMS = ['token-missing', 'token-invalid', 'token-expired', 'toke
 /**
  * Fires "change" when `state`, `languages`, `language`, `showsCaptions` or `marks` may have changed, and
  * "languagerefused", whose `detail` is a Problem, when its token does not allow a change of language.
+ * "medialost" has a LostRange.
  */
 export class TracksplitPlayer extends EventTarget {
   /** @type {Language[]} */
@@ -120,6 +121,7 @@ export class TracksplitPlayer extends EventTarget {
       onProblem: (problem) => this.#handleProblem(problem),
       onChange: () => this.#reportChange(),
       onLanguageRefused: (detail) => this.dispatchEvent(new CustomEvent('languagerefused', { detail })),
+      onLoss: (detail) => this.dispatchEvent(new CustomEvent('medialost', { detail })),
       onRestart: () => this.playLive(),
     };
     this.#source = MediaSourceClass && this.#settings.transport !== 'hls'

@@ -216,7 +216,7 @@ TEST_P(TakeoverViewerTest, LostRangeIsNamedOnceBeforeTheFirstUnitAfterIt) {
   channel.lost_count = 20;
   take_over(second_generation, 45, 46);
   simulation.run_for(1s);
-  const LostRange video_range{Source::video, get_scripted_time(45), get_scripted_time(65)};
+  LostRange video_range{Source::video, get_scripted_time(49) + 1us, get_scripted_time(65)};
   EXPECT_THAT(playback.losses, ElementsAre(std::pair(50, video_range), testing::Key(50)));
   std::vector<uint64_t> expected = list_sequences(0, playback.frames.back() + 1);
   expected.erase(expected.begin() + 50, expected.begin() + 65);
@@ -224,6 +224,7 @@ TEST_P(TakeoverViewerTest, LostRangeIsNamedOnceBeforeTheFirstUnitAfterIt) {
 
   const Playback& reader = start_playback({.cursor = Cursor{second_generation, 0}});
   simulation.run_for(1s);
+  video_range.first_timestamp = get_scripted_time(45);
   EXPECT_THAT(reader.losses, ElementsAre(std::pair(45, video_range), testing::Key(45)));
 }
 
