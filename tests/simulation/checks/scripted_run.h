@@ -3,10 +3,12 @@
 #include <gtest/gtest.h>
 
 #include "simulation/cluster/cluster_run.h"
+#include "simulation/cluster/replay_log.h"
 
 namespace tracksplit {
 
-/// One live channel with one live viewer, on which a test injects its own faults.
+/// One live channel with one live viewer, on which a test injects its own faults. REPLAY_LOG=1 in the
+/// environment prints the logs of all nodes, and REPLAY_LOG=frames every message too.
 class ScriptedRunTest : public testing::Test {
  protected:
   ScriptedRunTest() {
@@ -16,6 +18,8 @@ class ScriptedRunTest : public testing::Test {
 
   void start_run(SimulatedNetwork::FrameObserver frame_observer = {}) {
     run.emplace(plan);
+    if (const char* mode = std::getenv("REPLAY_LOG"))
+      replay_log.emplace(run->get_simulation(), get_cluster(), mode == std::string_view("frames"));
     if (frame_observer) get_network().add_frame_observer(std::move(frame_observer));
     get_cluster().add_entry_observer([this](NodeId, ChannelId, LogIndex, const LogEntry& entry) {
       if (const auto* start = std::get_if<TermStartRecord>(&entry.record)) leader_id = start->leader;
@@ -77,6 +81,7 @@ class ScriptedRunTest : public testing::Test {
 
   RunPlan plan{.seed = 1, .profile = FaultProfile::mixed};
   std::optional<ClusterRun> run;
+  std::optional<ReplayLog> replay_log;
   NodeId leader_id = NodeId::none;
 };
 

@@ -122,7 +122,11 @@ TEST_P(UnitsInProcessTest, ShowThatAnOperatorHasEndedIsOutputToItsEndWithoutAQuo
   kill_majority();
   run_for(4s);
   EXPECT_TRUE(get_live_viewer().is_finished);
-  finish_run();
+  get_workload().check_end_state();
+  // The publisher is refused, which leaves its last units without an outcome.
+  for (const Violation& violation : run->get_violations())
+    EXPECT_TRUE(violation.kind == "publisher_failed" || violation.kind == "unknown_outcome")
+        << violation.detail;
 }
 
 TEST_P(UnitsInProcessTest, ShowEndsIfTheQuorumIsLostBeforeAFollowerLearnsOfTheLastCommit) {

@@ -1,4 +1,4 @@
-add_library(simulation_runner OBJECT main.cpp replay_log.cpp seed_result.cpp)
+add_library(simulation_runner OBJECT main.cpp seed_result.cpp)
 target_link_libraries(simulation_runner PUBLIC tracksplit_simulated_scenario CLI11::CLI11)
 
 add_executable(simulate)

@@ -15,7 +15,7 @@
 
 #include "base/net/socket.h"
 #include "bench/report.h"
-#include "simulation/runner/replay_log.h"
+#include "simulation/cluster/replay_log.h"
 #include "simulation/runner/seed_result.h"
 #include "simulation/scenario/simulated_scenario.h"
 

@@ -1,4 +1,4 @@
-#include "simulation/runner/replay_log.h"
+#include "simulation/cluster/replay_log.h"
 
 #include <fmt/ranges.h>
 #include <spdlog/pattern_formatter.h>
