@@ -187,6 +187,30 @@ void LeaseTable::handle_tick(LogIndex commit_index, Instant now) {
   }
 }
 
+PerSource<std::optional<SourceTime>> LeaseTable::find_obsolete_end(std::optional<SourceTime> released_time,
+                                                                   SourceTime last_timestamp) const {
+  const ChannelConfig& config = context_.state.get_config();
+  const TrackBuffers& buffers = context_.state.get_buffers();
+  PerSource<Duration> delays;
+  for (size_t index = 0; index < tracks_.size(); ++index) {
+    Duration& delay = delays[config.tracks[index].source];
+    delay = std::max(delay, tracks_[index].get_declared_delay());
+  }
+  // The last bundles may not have reached the edges. A playout delay leaves time to process more.
+  const SourceTime video_end = released_time.value_or(last_timestamp - std::max(delays.video, delays.audio)) -
+                               context_.timing.links.get_retry_delay() - config.request.playout_delay / 2;
+  // Captions may follow their bundle.
+  PerSource<std::optional<SourceTime>> ends{video_end, video_end - delays.audio};
+  for (const Source source : all_sources) {
+    const Position watermark = buffers.get_min_watermark(source);
+    const auto& units = buffers.get_units()[source];
+    if (!units.contains(watermark) ||
+        units[watermark].unit.timestamp + LeaseTiming::max_replay_time >= ends[source])
+      ends[source].reset();
+  }
+  return ends;
+}
+
 void LeaseTable::detach_leases() {
   for (Track& track : tracks_) track.detach_leases();
 }

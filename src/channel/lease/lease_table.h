@@ -36,6 +36,15 @@ class LeaseTable {
   /// Audio waits until `next_batch_time` if its results will still precede the video.
   bool scatter_units(Instant now, Instant next_batch_time = Instant::min());
   void handle_tick(LogIndex commit_index, Instant now);
+  /// After a replay: a lost log has released its output up to `released_time`, or else is known only to have
+  /// had the units up to `last_timestamp`. Returns for each source the time before which viewers hardly need
+  /// the units again, unless processing them would cost little.
+  PerSource<std::optional<SourceTime>> find_obsolete_end(std::optional<SourceTime> released_time,
+                                                         SourceTime last_timestamp) const;
+  /// The effects must be performed before the call for a track that reads this one.
+  void skip_units_before(TrackIndex index, SourceTime end_time, Instant now) {
+    tracks_[index].skip_units_before(end_time, now);
+  }
   /// Leaves the leases to the next leader. No call may follow.
   void detach_leases();
 

@@ -90,6 +90,8 @@ class Track {
   void handle_tick(Instant now);
   /// Sends the available input. Returns false if some must wait for its link.
   bool send_input(Instant now);
+  /// Decides the available units before `end_time` as fallback, and starts a new lease after them.
+  void skip_units_before(SourceTime end_time, Instant now);
   /// Leaves the holder to the next leader. No call may follow.
   void detach_leases();
 

@@ -121,6 +121,23 @@ void Track::decide_fallbacks(Instant now) {
   }
 }
 
+void Track::skip_units_before(SourceTime end_time, Instant now) {
+  const auto is_skipped = [&] {
+    return get_watermark() < buffers_.get_input_end(index_) &&
+           buffers_.get_units()[source_][get_watermark()].unit.timestamp < end_time;
+  };
+  if (!is_skipped()) return;
+  if (holder_) std::exchange(holder_, nullptr)->send_end<ReleaseLease>();
+  end_candidate();
+  // They do not count as this track's fallback, because viewers have received them processed.
+  for (; is_skipped(); decided_end_ = get_watermark() + lane_.count) {
+    context_.effects.records.emplace_back(DecisionRecord{
+        .track = index_, .fallback_reason = FallbackReason::deadline, .position = get_watermark()});
+  }
+  is_sentence_open_ = false;
+  next_offer_time_ = now;
+}
+
 void Track::log_fallback(FallbackReason reason) {
   const Position watermark = get_watermark();
   context_.effects.records.emplace_back(

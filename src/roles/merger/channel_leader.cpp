@@ -113,6 +113,8 @@ void ChannelLeader::apply_record(const Record& record) {
 bool ChannelLeader::process_input(bool can_admit) {
   apply_replica_entries();
   if (can_admit) input_.admit_units();
+  const std::optional<ReplayedOutput> replayed = input_.take_replayed_output();
+  if (replayed) leases_.skip_obsolete_units(replayed->released_time, replayed->last_timestamp);
   const bool is_complete = leases_.scatter_units();
   if (state_.is_checkpoint_due() || (state_.get_input().is_ended && !replica_.get_log().has_stream_end()))
     append(state_.create_checkpoint(replica_.get_commit_index()));

@@ -121,6 +121,8 @@ void InputReplay::log_ready_sessions(const std::function<bool(uint64_t)>& is_awa
     if (lacks_input(offer)) {
       if (session->is_log_behind || !complete_session(*session, is_awaited(offer.session_id))) return;
       ReplayLogger(log_, timeline_, gaps_, session->replay).log_session();
+      if (const auto last_timestamp = log_.input.find_last_timestamp())
+        replayed_output_ = {offer.released_time, *last_timestamp};
     }
     sessions_.erase(session);
   }

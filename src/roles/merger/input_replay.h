@@ -5,6 +5,13 @@
 
 namespace tracksplit {
 
+/// How far the lost log had come with the units of a replay.
+struct ReplayedOutput {
+  /// See InputProgress.
+  std::optional<SourceTime> released_time;
+  SourceTime last_timestamp;
+};
+
 /// Collects the settled units that a takeover has cut from the log, and logs them. It asks the ingests that
 /// offer them, and then the publisher for what those lack. It needs no state of its own in the log: if this
 /// leader fails, the same offers start the replay at the next.
@@ -26,6 +33,10 @@ class InputReplay {
   /// Logs the sessions of which nothing more can be expected. `is_awaited` returns true if the given session
   /// delays another one, or the end of the stream.
   void log_ready_sessions(const std::function<bool(uint64_t session_id)>& is_awaited);
+  /// Returns a value once after each replay.
+  std::optional<ReplayedOutput> take_replayed_output() {
+    return std::exchange(replayed_output_, std::nullopt);
+  }
   /// No other input may be logged meanwhile.
   bool is_active() const { return !sessions_.empty(); }
   /// An ingest may still offer the end of a session whose connection has closed.
@@ -70,6 +81,7 @@ class InputReplay {
   /// By then, the ingests that run have heard of this leader.
   Instant offer_deadline_;
   std::vector<Session> sessions_;
+  std::optional<ReplayedOutput> replayed_output_;
 };
 
 }  // namespace tracksplit

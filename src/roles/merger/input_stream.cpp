@@ -123,10 +123,10 @@ void InputStream::handle_message(Link& link, const ReplayOffer& message) {
   deferred_streams_.push_back({std::exchange(publisher_, std::nullopt)->route, input_.session_id});
 }
 
-void InputStream::continue_replay(bool is_ending) {
+void InputStream::continue_replay() {
   const uint64_t session_id = input_.session_id;
   replay_.log_ready_sessions([&](uint64_t replayed_id) {
-    return is_ending || std::ranges::any_of(deferred_streams_, [&](const DeferredStream& deferred) {
+    return is_end_deferred_ || std::ranges::any_of(deferred_streams_, [&](const DeferredStream& deferred) {
              return deferred.session_id != replayed_id;
            });
   });
@@ -194,7 +194,7 @@ void InputStream::close_all(const Link& link) {
 }
 
 void InputStream::admit_units() {
-  if (replay_.is_active() || !deferred_streams_.empty()) continue_replay(/*is_ending=*/false);
+  if (replay_.is_active() || !deferred_streams_.empty()) continue_replay();
   if (!publisher_ || input_.is_ended) return;
   const LogIndex next_index = log_.state.get_next_index();
   InputQueue& queue = publisher_->queue;
@@ -273,8 +273,8 @@ void InputStream::check_pause() {
 }
 
 void InputStream::end_stream() {
-  if (replay_.is_active()) continue_replay(/*is_ending=*/true);
-  if (input_.is_ended || replay_.is_active() || replay_.awaits_offers()) return;
+  is_end_deferred_ = replay_.is_active() || replay_.awaits_offers();
+  if (input_.is_ended || is_end_deferred_) return;
   log_.append(EndRecord{});
   if (publisher_) publisher_->progress.queue_progress(log_.state);
 }

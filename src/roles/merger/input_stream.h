@@ -35,11 +35,13 @@ class InputStream {
 
   /// Logs the waiting units that the pacers allow.
   void admit_units();
+  std::optional<ReplayedOutput> take_replayed_output() { return replay_.take_replayed_output(); }
   void acknowledge_units(LogIndex commit_index);
   /// Ends the stream if its publisher has been away or idle for too long, and outputs the last units of a
   /// silent one.
   void handle_tick();
-  /// Ends the stream now, or after the replay. Units that are still waiting are not acknowledged.
+  /// Ends the stream, unless a replay may be pending: then call it again. Units that are still waiting are
+  /// not acknowledged.
   void end_stream();
   /// Call it before the first message, and at each change of the entry.
   void follow_entry(const ChannelEntry& entry);
@@ -103,8 +105,7 @@ class InputStream {
   void start_session(Link& link, const OpenInput& request);
   /// `is_resumed` means that the session is the one that has published so far.
   void replace_publisher(Link& link, const OpenInput& request, bool is_resumed);
-  /// `is_ending` means that the end of the stream waits for the replay.
-  void continue_replay(bool is_ending);
+  void continue_replay();
   void disconnect_ingest(Error error);
   void close_previous_stream();
   /// Returns true if `stream` may add input. Input on the current stream closes the previous one.
@@ -126,6 +127,8 @@ class InputStream {
   UnitLogger units_{log_, timeline_, gaps_};
   InputReplay replay_;
   std::vector<DeferredStream> deferred_streams_;
+  /// end_stream waits for the replay.
+  bool is_end_deferred_ = false;
   BackupTracker backups_;
   PauseTimer pause_timer_;
   std::optional<EntryState> entry_;

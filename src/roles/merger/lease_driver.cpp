@@ -38,6 +38,7 @@ LeaseDriver::LeaseDriver(LeaseContext& context, WorkBudget& budget, ChannelId ch
     : context_(context),
       append_(std::move(append)),
       channel_(channel),
+      tracks_(state.get_config().tracks),
       frames_(state.get_buffers().get_units().video),
       has_lanes_(state.get_config().tracks[video_track].analyser),
       table_(prepare_environment(context, budget, state), channel, term, state, get_time()) {}
@@ -61,6 +62,16 @@ bool LeaseDriver::scatter_units() {
       !table_.scatter_units(now, compute_next_batch_time(channel_, context_.led_channel_count, now));
   perform_effects();
   return !is_throttled_;
+}
+
+void LeaseDriver::skip_obsolete_units(std::optional<SourceTime> released_time, SourceTime last_timestamp) {
+  const auto ends = table_.find_obsolete_end(released_time, last_timestamp);
+  // The video track comes first, but reads the analysers.
+  for (size_t count = 1; count <= tracks_.size(); ++count) {
+    const auto index = static_cast<TrackIndex>(count % tracks_.size());
+    if (const auto end = ends[tracks_[index].source]) table_.skip_units_before(index, *end, get_time());
+    perform_effects();
+  }
 }
 
 void LeaseDriver::handle_tick(LogIndex commit_index) {

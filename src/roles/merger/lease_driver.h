@@ -44,6 +44,9 @@ class LeaseDriver {
   }
   void handle_disconnect(NodeId processor);
   bool scatter_units();
+  /// Lets the live units overtake a long replay; see LeaseTable::find_obsolete_end. It precedes
+  /// scatter_units.
+  void skip_obsolete_units(std::optional<SourceTime> released_time, SourceTime last_timestamp);
   void follow_entry(const ChannelEntry& entry) { table_.follow_entry(entry); }
   void set_viewer_count(uint32_t viewer_count) { table_.set_viewer_count(viewer_count); }
   void handle_tick(LogIndex commit_index);
@@ -63,6 +66,7 @@ class LeaseDriver {
   LeaseContext& context_;
   std::function<void(Record)> append_;
   ChannelId channel_;
+  const std::vector<TrackConfig>& tracks_;
   bool is_throttled_ = false;
   const SlidingWindow<LoggedUnit, Position>& frames_;
   bool has_lanes_;
