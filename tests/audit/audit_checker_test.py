@@ -245,7 +245,7 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("undecodable_frame", lambda record: alter_message(
         cut_log(record), 7, video_frames=(process_unit(SOURCE_UNITS[VIDEO][CUT_INDEX], "video", (3, 1)),))),
     ("stale_epoch", lambda record: alter_message(
-        cut_log(record), 7, audio_packets=(process_unit(SOURCE_UNITS[AUDIO][CUT_INDEX], "es", (2, 4)),))),
+        cut_log(record), 8, audio_packets=(process_unit(SOURCE_UNITS[AUDIO][5], "es", (2, 4)),))),
     ("wrong_cursor", lambda record: cut_log(record, generation=INCARNATION - 1)),
     ("wrong_cursor", move_to_next_broadcast),
     ("wrong_event", lambda record: (cut_log(record), add_events(record))),

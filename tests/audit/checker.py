@@ -1,6 +1,6 @@
 """Checks a record against the promises that README.md lists."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterator
 from itertools import pairwise, product
 from typing import NamedTuple
@@ -32,6 +32,8 @@ class Reading(NamedTuple):
 
     name: str
     bundles: list[Bundle]
+    # Of each bundle.
+    generations: list[int]
     losses: list[LostRange]
     is_from_start: bool
     is_to_end: bool
@@ -136,7 +138,8 @@ class Checker:
             is_from_start = request.cursor is not None and request.cursor.next_bundle == 0
             key = (client.channel, self.broadcasts[generations[0]], request.language)
             self.readings.setdefault(key, []).append(
-                Reading(client.name, [each.bundle for each in deliveries], losses, is_from_start, is_to_end))
+                Reading(client.name, [each.bundle for each in deliveries],
+                        [each.generation for each in deliveries], losses, is_from_start, is_to_end))
 
     def check_cursors(self, client: Client, request: WatchRequest) -> Iterator[Violation]:
         """Only a lossy takeover of the same broadcast moves a cursor."""
@@ -179,7 +182,7 @@ class Checker:
         for reading in readings:
             if complete and reading is not complete and is_part(reading, complete, offsets):
                 continue
-            found = list(self.check_bundles(key, reading.bundles))
+            found = list(self.check_bundles(key, reading))
             if key[0] not in self.record.real_channels:
                 found += self.check_output(key, reading)
             elif reading is complete:
@@ -191,16 +194,17 @@ class Checker:
                                              len(self.list_sessions(key[0])), reading.is_from_start)
             yield from (Violation(kind, f"{reading.name}: {evidence}") for kind, evidence in found)
 
-    def check_bundles(self, key: OutputKey, bundles: list[Bundle]) -> Iterator[Violation]:
+    def check_bundles(self, key: OutputKey, reading: Reading) -> Iterator[Violation]:
         """The checks that need no knowledge of the source."""
         channel, _, language = key
-        last_epochs: dict[tuple[str, int], Epoch] = {}
+        # By generation, because the epochs on the two sides of a cut are not ordered.
+        last_epochs: defaultdict[int, dict[tuple[str, int], Epoch]] = defaultdict(dict)
         has_subtitles = channel in self.record.real_channels and language == TRANSLATED_LANGUAGE
         stage_counts = {"video": 1, language: 2, "captions": 3 if has_subtitles else 2}
-        for bundle in bundles:
+        for generation, bundle in zip(reading.generations, reading.bundles):
             found = list(check_skew(bundle))
             for track, output in list_track_units(bundle, language):
-                found += check_epochs(track, output, stage_counts[track], last_epochs)
+                found += check_epochs(track, output, stage_counts[track], last_epochs[generation])
             yield from (Violation(kind, f"bundle {bundle.bundle_index}: {text}") for kind, text in found)
 
     def list_sessions(self, channel: str) -> list[EncoderSession]:

@@ -13,7 +13,11 @@ void StreamChecker::handle_accepted(const Cursor& cursor) {
                     to_integer(cursor.incarnation), to_integer(cursor_.incarnation));
   }
   cursor_ = cursor;
-  if (is_new_incarnation) reference_.reset();
+  if (is_new_incarnation) {
+    reference_.reset();
+    // The epochs on the two sides of a cut are not ordered.
+    for (TrackState* track : {&video_, &audio_, &captions_}) track->last_epochs = {};
+  }
   for (TrackState* track : {&video_, &audio_, &captions_})
     track->is_spliced = track->last_timestamp.has_value();
 }

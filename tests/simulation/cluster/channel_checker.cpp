@@ -76,12 +76,12 @@ void ChannelChecker::record_loss(ChannelId channel, const LostRange& range, cons
 
 void ChannelChecker::record_acceptance(ViewerHistory& viewer, ChannelId incarnation) const {
   const ChannelId previous = std::exchange(viewer.incarnation, incarnation);
-  // Players reset their decoder.
-  if (previous != incarnation) viewer.decoder_epoch.reset();
-  const ChannelId channel = log_.find_channel(incarnation);
-  if (log_.find_channel(previous) != channel) {
+  if (previous != incarnation) {
+    // Players reset their decoder, and the epochs on the two sides of a cut are not ordered.
+    viewer.decoder_epoch.reset();
     viewer.highest_epochs.clear();
-  } else if (log_.count_lossy_takeovers(channel) > 0) {
+  }
+  if (log_.count_lossy_takeovers(log_.find_channel(incarnation)) > 0) {
     for (const auto& [track, units] : viewer.tracks) viewer.spliced_tracks.insert(track);
   }
 }
