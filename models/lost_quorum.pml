@@ -1,9 +1,9 @@
-/* A log whose nodes run on after they are declared lost: the sole voter and the last copy. See README.md.
+/* A log whose nodes run on after they are declared lost: the sole voter and the last survivor. See README.md.
  *
  * A request and its reply are one step, as in restart_rule.pml. Nodes learn of losses in the order of the
  * directory, each after any delay, and a lost node never learns of its own. */
 
-/* A set of nodes: 3 for a successor on two mergers, or 7. */
+/* A set of nodes: 3 for a generation on two mergers, or 7. */
 #ifndef INITIAL_VOTERS
 #define INITIAL_VOTERS 3
 #endif
@@ -215,8 +215,8 @@ end:
 #else
   :: d_step { (lost_nodes & get_bit(self)) == 0 -> known_lost[self] = lost_nodes }
 #endif
-  /* Any replica may serve as the last copy at any time. */
-#ifdef WITH_LAST_COPY_RELEASING_ALL
+  /* A takeover may treat the commit index of any replica as shared, at any time. */
+#ifdef WITH_SURVIVOR_SHARING_ALL
   :: d_step { count_nodes(known_lost[self]) == 2 -> release_entries(self, length[self]) }
 #else
   :: d_step { release_entries(self, commit_index[self]) }

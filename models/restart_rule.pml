@@ -1,4 +1,5 @@
-/* The restart rule of src/channel/replication and the choice of a last copy, together with a membership change.
+/* The restart rule of src/channel/replication and the choice of the log that a takeover adopts, together with
+ * a membership change.
  * See README.md.
  *
  * Nodes 0, 1 and 2 are the voters, and node 3 replaces node 2. A request and its reply are one step. What
@@ -92,9 +93,9 @@ mtype role[NODE_COUNT];
 byte votes[NODE_COUNT];
 byte matched_index[NODE_COUNT * NODE_COUNT];
 byte commit_index[NODE_COUNT];
-/* The last entry that each node has reported to the coordinator, plus one; and the node that it has chosen. */
-byte orphan_reports[NODE_COUNT];
-byte last_copy_nodes;
+/* The last entry that each node has reported to a recovery leader, plus one; and the node that it has chosen. */
+byte seal_answers[NODE_COUNT];
+byte adopted_nodes;
 
 /* The answers of the current recovery round, as sets of nodes and as maxima. */
 byte answered[NODE_COUNT];
@@ -334,7 +335,7 @@ inline restart_node(node, kept_length) {
 
 /* Lost nodes */
 
-/* A last copy may lack an entry once every disk that its commit counted has failed. A leader never may. */
+/* An adopted log may lack an entry once every disk that its commit counted has failed. A leader never may. */
 inline forget_lost_entries(node) {
 #if MAX_LOST_COUNT > 0
   for (log_index : length[node] + 1 .. committed_length) { holders[log_index] = holders[log_index] & ~get_bit(node) }
@@ -355,13 +356,13 @@ inline erase_node(node) {
 #define get_electors(node) get_voters(get_membership(node))
 #define has_won(node) is_quorum(votes[node], get_membership(node))
 /* Without a majority no two quorums intersect, so every remaining node must have reported, and none more. */
-#if defined(WITHOUT_ALL_REPORTS)
-#define yields_to(peer, node) (orphan_reports[peer] <= orphan_reports[node])
-#elif defined(WITH_ANY_LAST_COPY)
-#define yields_to(peer, node) (role[peer] == lost || orphan_reports[peer] != 0)
+#if defined(WITHOUT_ALL_ANSWERS)
+#define yields_to(peer, node) (seal_answers[peer] <= seal_answers[node])
+#elif defined(WITH_ANY_ADOPTED_LOG)
+#define yields_to(peer, node) (role[peer] == lost || seal_answers[peer] != 0)
 #else
 #define yields_to(peer, node) \
-  (role[peer] == lost || (orphan_reports[peer] != 0 && orphan_reports[peer] <= orphan_reports[node]))
+  (role[peer] == lost || (seal_answers[peer] != 0 && seal_answers[peer] <= seal_answers[node]))
 #endif
 
 /* Election and replication */
@@ -513,15 +514,15 @@ end:
   :: d_step { role[self] == querying && lost_nodes != 0 -> evaluate_answers(self) }
   :: d_step {
     /* A report may be out of date when it counts, and a node that is still recovering reports too. */
-    lost_count >= 2 && last_copy_nodes == 0 && role[self] != lost && role[self] != leader ->
-    orphan_reports[self] = get_last_entry(self) + 1
+    lost_count >= 2 && adopted_nodes == 0 && role[self] != lost && role[self] != leader ->
+    seal_answers[self] = get_last_entry(self) + 1
   }
   :: d_step {
-    last_copy_nodes == 0 && orphan_reports[self] != 0 &&
+    adopted_nodes == 0 && seal_answers[self] != 0 &&
     yields_to(0, self) && yields_to(1, self) && yields_to(2, self) && yields_to(3, self) ->
-    printf("node %d is chosen as the last copy\n", self);
-    last_copy_nodes = get_bit(self);
-    for (log_index : 0 .. NODE_COUNT - 1) { orphan_reports[log_index] = 0 }
+    printf("node %d has the adopted log\n", self);
+    adopted_nodes = get_bit(self);
+    for (log_index : 0 .. NODE_COUNT - 1) { seal_answers[log_index] = 0 }
     /* It holds every committed entry that any disk holds. */
     log_index = committed_length;
     do
