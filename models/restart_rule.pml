@@ -1,6 +1,5 @@
 /* The restart rule of src/channel/replication and the choice of the log that a takeover adopts, together with
- * a membership change.
- * See README.md.
+ * a membership change. See README.md.
  *
  * Nodes 0, 1 and 2 are the voters, and node 3 replaces node 2. A request and its reply are one step. What
  * the sender learned (a vote, an acknowledgement, an answer) stays valid for it however the peer changes

@@ -12,6 +12,7 @@ enum class FallbackReason : uint8_t {
   deadline = 1,
   no_processor = 2,
   stage_error = 3,
+  /// Only servers up to 0.4.0 send it.
   salvage = 4
 };
 

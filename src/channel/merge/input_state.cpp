@@ -90,9 +90,8 @@ void InputState::apply_record(const GapRecord& record) {
   if (is_history_obsolete(Source::video)) gop_frame_count = 0;
 }
 
-void InputState::apply_record(const EndRecord& record) {
+void InputState::apply_record(const EndRecord& /*record*/) {
   is_ended = true;
-  is_interrupted = record.is_interrupted;
   for (const Source source : all_sources) sources[source].gap_until = SourceTime::max();
 }
 

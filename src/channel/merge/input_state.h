@@ -42,8 +42,8 @@ struct InputState {
   uint32_t gop_frame_count = 0;
   uint64_t gop_size = 0;
   bool is_ended = false;
-  /// See ChannelEntry::is_interrupted.
-  bool is_interrupted = false;
+  /// Only snapshots up to format 4 set it, and nothing reads it.
+  bool unused_is_interrupted = false;
   /// Empty unless the channel is suspended, or has ended in a suspension.
   std::string suspension_reason;
   /// The latest one since the last unit.

@@ -165,13 +165,6 @@ struct PublishWaiting {
   static constexpr MessageType type = 16;
 };
 
-/// From this index on, an incarnation without a quorum has its salvage: the source units at the end of its
-/// last copy, as fallback. Lost replicas may have output them, so they have indexes of their own.
-inline constexpr BundleIndex first_salvage_bundle = BundleIndex{1} << 48U;
-
-/// The salvages for live viewers start here; see WatchRequest::accepts_salvage.
-inline constexpr BundleIndex first_live_salvage_bundle = first_salvage_bundle + first_salvage_bundle / 2;
-
 struct Cursor {
   ChannelId incarnation = ChannelId::none;
   BundleIndex next_bundle = 0;
@@ -222,7 +215,7 @@ struct WatchRequest {
   /// If set, the edge may change the rendition and skip bundles (rendition_messages.h). With a cursor, it is
   /// the rendition of the bundle before that.
   std::optional<RenditionIndex> rendition;
-  /// A live salvage follows BundlesSkipped, instead of a WatchAccepted with an incarnation of its own.
+  /// Ignored. Clients of 0.4.0 set it.
   bool accepts_salvage = false;
   /// With a cursor. Where the viewer has to continue in another log, it gets no unit up to these.
   TrackTimestamps last_timestamps;
@@ -251,11 +244,6 @@ struct Bundle {
 struct UnitsLost {
   static constexpr MessageType type = 43;
   std::vector<LostRange> ranges;
-};
-
-/// Precedes WatchEnded if the output stops early; its remaining units are at first_salvage_bundle.
-struct SalvageAvailable {
-  static constexpr MessageType type = 24;
 };
 
 /// The viewer has received the last bundle of the stream.

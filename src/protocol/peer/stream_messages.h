@@ -191,12 +191,6 @@ struct SubscribeAccepted {
   std::vector<OutputCut> cuts;
 };
 
-/// From a merger: the subscription has all the committed bundles that this merger holds.
-struct OutputCaughtUp {
-  static constexpr MessageType type = 340;
-  StreamKey stream;
-};
-
 /// When the units of a bundle reached an ingest, at the latest. The channel's delays count from then.
 template <class Time>
 struct BundleArrivalOf {
@@ -261,35 +255,10 @@ struct OutputSuspension {
   std::string reason;
 };
 
-/// The end of a last copy that lacks the end of its stream. ChannelEntry::acknowledged_end may still show
-/// that it is truncated.
-struct UnverifiedEnd {
-  PerSource<std::optional<SourceTime>> last_timestamps;
-  /// For how much longer the ingests' reports are awaited.
-  Duration report_timeout{};
-};
-
 /// Every output has released its last bundle. Ends the subscription.
 struct OutputEnded {
   static constexpr MessageType type = 324;
-  static constexpr size_t base_field_count = 3;
   StreamKey stream;
-  /// See ChannelEntry::is_interrupted.
-  bool is_interrupted = false;
-  /// See SalvageAvailable.
-  bool has_salvage = false;
-  /// The source is a partial copy, and the rest of the log is lost.
-  bool is_truncated = false;
-  /// Answers a subscription to a LiveSalvageId without units. Zero if this log has none after the origin.
-  /// With `last_resumable_bundle`, the first bundle of the SalvageTailId that continues that cursor.
-  BundleIndex live_salvage_start = 0;
-  /// Set if this log has fewer units than the LiveSalvageId names. A cursor up to this index continues
-  /// without a repeat in the salvage whose origin is LiveSalvageId::find_output_bundle of that cursor.
-  /// If this log has more units and omits the last ones, it is the index after the extension.
-  BundleIndex last_resumable_bundle = 0;
-  std::optional<UnverifiedEnd> unverified_end;
-  /// The lost ranges that no bundle has named.
-  std::vector<LostRange> losses;
 };
 
 }  // namespace tracksplit

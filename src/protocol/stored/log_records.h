@@ -118,7 +118,7 @@ struct DecisionRecord {
 
 struct EndRecord {
   static constexpr size_t base_field_count = 0;
-  /// See ChannelEntry::is_interrupted.
+  /// Only logs up to format 4 set it: the broadcast continued in another log. It has no effect.
   bool is_interrupted = false;
 };
 

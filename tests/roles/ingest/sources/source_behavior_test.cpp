@@ -91,19 +91,18 @@ struct Recording {
   void record_bundle(const Bundle& bundle, Instant now) {
     max_gap = std::max(max_gap, now - last_bundle_time.value_or(now));
     last_bundle_time = now;
-    const bool is_salvage = bundle.index >= first_salvage_bundle;
     for (const OutputUnit& frame : bundle.video.frames) {
-      if (!is_salvage || !frame.unit.has_flag(unit_flags::decode_only)) record_unit(frame.unit, is_salvage);
+      if (!frame.unit.has_flag(unit_flags::decode_only)) record_unit(frame.unit);
     }
     for (const OutputUnit& packet : bundle.audio.packets) {
-      record_unit(packet.unit, is_salvage);
+      record_unit(packet.unit);
       if (bundle.video.frames.empty()) continue;
       EXPECT_LE(abs(packet.unit.timestamp - bundle.video.frames.back().unit.timestamp), max_skew);
     }
   }
 
-  void record_unit(const Unit& unit, bool is_salvage) {
-    EXPECT_EQ(unit.has_flag(unit_flags::fallback), is_salvage);
+  void record_unit(const Unit& unit) {
+    EXPECT_FALSE(unit.has_flag(unit_flags::fallback));
     repeated_count += unit.has_flag(unit_flags::repeated) ? 1 : 0;
     EXPECT_GT(unit.timestamp, std::exchange(last_timestamps[unit.source], unit.timestamp));
     EXPECT_TRUE(keys.emplace(viewer.get_cursor()->incarnation, unit.source, unit.duration_us).second);
