@@ -113,8 +113,6 @@ void HlsStream::handle_probe_message(const WatchAccepted& accepted) {
     return handle_error({ErrorCode::invalid_request, "the channel does not carry H.264 and AAC"});
   }
   probed_incarnation_ = accepted.cursor.incarnation;
-  if (requested_incarnation_ != ChannelId::none && probed_incarnation_ != requested_incarnation_)
-    handle_error({ErrorCode::unavailable, "this edge reaches no merger that serves this incarnation"});
 }
 
 void HlsStream::handle_probe_message(const FeedDescription& description) {

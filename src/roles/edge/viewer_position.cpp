@@ -110,15 +110,22 @@ std::optional<Error> ViewerPosition::try_accept(bool is_hedging) {
     return std::nullopt;
   if (!next_bundle_) choose_first_bundle();
   if (!next_bundle_) return std::nullopt;
-  // Under a delay, the playlist of an earlier generation may still be playing.
-  const Generations& generations = feed_->get_generations();
-  if (generation_ == ChannelId::none)
-    generation_ = writer_.is_internal() ? generations.find_origin(*next_bundle_) : generations.get_latest();
+  if (generation_ == ChannelId::none) generation_ = choose_generation();
   attach_to_feed(*feed_);
   state_ = State::streaming;
   feed_->attach_to_output(reader_, output_index_);
   writer_.start_stream(*feed_, {generation_, *next_bundle_}, request_.language);
   return std::nullopt;
+}
+
+ChannelId ViewerPosition::choose_generation() const {
+  const Generations& generations = feed_->get_generations();
+  if (!writer_.is_internal()) return generations.get_latest();
+  // Under a delay, the playlists of an earlier generation may still be playing.
+  BundleIndex released_end = all_bundles;
+  for (size_t index = 0; index < feed_->get_languages().size(); ++index)
+    released_end = std::min(released_end, feed_->get_cache()->get_released_end(index));
+  return generations.find_origin(std::max(released_end, *next_bundle_ + 1) - 1);
 }
 
 void ViewerPosition::choose_first_bundle() {

@@ -82,6 +82,7 @@ class ViewerPosition {
  private:
   void attach_to_feed(Feed& feed);
   void choose_first_bundle();
+  ChannelId choose_generation() const;
 
   ViewerContext& context_;
   WatchRequest& request_;

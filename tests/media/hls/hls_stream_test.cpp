@@ -213,23 +213,12 @@ TEST_F(HlsStreamTest, ColdEdgeHasTheListedSegmentsAfterTheFrameRateFalls) {
     expect_same_files_on_cold_edge(warm, name);
 }
 
-TEST_F(HlsStreamTest, ColdEdgeEndsThePlaylistOfAnIncarnationThatItCannotRead) {
-  append_bundles(4s, 1);
-  // An edge that reaches no merger of the incarnation 7 moves its viewers to the successor.
-  const auto successor = host.listen("edge:2", [this](std::unique_ptr<Connection> connection) {
-    Connection& viewer = *viewers.emplace_back(Viewer{std::move(connection)}).connection;
-    viewer.set_handlers({.on_frame =
-                             [&viewer](const Frame&) {
-                               viewer.send(WatchAccepted{{ChannelId{9}, 0}, MediaFormat::h264_aac});
-                             },
-                         .on_close = [](const std::string&) {}});
-  });
-  HlsStream& stream = streams.emplace_back([this] { return host.connect("edge:2"); }, "news",
-                                           [](const NamedRendition*) {}, ChannelId{7});
-  stream.start_packaging();
+TEST_F(HlsStreamTest, TakeoverEndsThePlaylist) {
+  const HlsStream& stream = start_warm_edge(1);
+  cut_output(viewers.back(), bundles.size());
   simulation.run_for(1s);
   const auto [status, playlist] = read_file(stream, "video/playlist.m3u8");
-  EXPECT_KNOWN_ISSUE(status == 503) << "the edge answers 503";
+  EXPECT_EQ(status, 200);
   EXPECT_THAT(playlist, HasSubstr("#EXT-X-ENDLIST"));
 }
 
