@@ -23,7 +23,8 @@ endfunction()
 foreach(browser chromium firefox)
   add_browser_tests(browser_test.py ${browser} faults encoders)
   add_browser_tests(weak_link_test.py ${browser} weak_link language_changes hls_language_changes)
-  set(state_tests hls_dropout hls_end suspended_encoder second_destroy dead_edge paused_picture encoder_restart)
+  set(state_tests hls_dropout hls_takeover hls_end suspended_encoder second_destroy dead_edge paused_picture
+                  encoder_restart)
   add_browser_tests(state_test.py ${browser} ${state_tests})
   set_property(TEST player.${browser}.hls_language_changes
                PROPERTY SKIP_REGULAR_EXPRESSION "skipped .known issue: ")

@@ -8,9 +8,9 @@ import statistics
 import sys
 import unittest
 from dataclasses import replace
+from itertools import pairwise
 
 from browsers import wait_for_page
-from local_cluster import wait_until
 from sync_fixture import BEEP_COUNT, MAX_SKEW_S, SyncFixture
 from timed_encoder import FRAME_RATE
 from viewing_session import CHANNEL, ROLES
@@ -56,14 +56,14 @@ class BrowserTest(SyncFixture):
         decode_times_s = [append.decode_time_s for append in self.recording.appends]
         self.assertEqual(decode_times_s, sorted(set(decode_times_s)))
 
-        def get_heading() -> str:
-            return cluster.run_command("channel", "inspect", CHANNEL).partition(")")[0]
-
-        first_heading = get_heading()
-        for name in self.session.find_replicas()[:2]:
-            cluster.signal_node(name, signal.SIGKILL)
-        wait_until(lambda: get_heading() != first_heading, "a new incarnation")
+        self.recording.appends.clear()
+        self.expect_sync("before the takeover")
+        self.session.force_takeover()
         self.expect_sync("new incarnation")
+        # Decode-only frames are microseconds apart.
+        self.recording.appends = [append for append, later in pairwise(self.recording.appends)
+                                  if not 0 < later.decode_time_s - append.decode_time_s < 0.001]
+        self.assertEqual(self.recording.find_sequence_errors(), [])
         for name in ("video-processor-0", "video-processor-1"):
             cluster.signal_node(name, signal.SIGKILL)
         wait_for_page(self.browser, "fallback.textContent.includes('Picture withheld') && "

@@ -38,7 +38,8 @@ for (const [name, savedTime, playlist, expectedPosition] of [
   ['continues an ended output where it stopped', 110, makePlaylist(OTHER_EDGE_URL, false), 10.23],
   ['loads the last fragment of an output that it has played to the end', 115.9, makePlaylist(OTHER_EDGE_URL, false), 15.999],
   ['starts live if the output has advanced', 110, makePlaylist(OTHER_EDGE_URL), 0],
-  ['starts live in another incarnation', 115.5, makePlaylist(OTHER_EDGE_URL.replace('/7/', '/8/')), 0],
+  ['continues where it stopped after a takeover', 115.5, makePlaylist(OTHER_EDGE_URL.replace('/7/', '/8/')), 15.73],
+  ['starts live in another incarnation that ends before its position', 116.5, makePlaylist(OTHER_EDGE_URL.replace('/7/', '/8/')), 0],
   ['starts live in another cluster', 5000, makePlaylist(OTHER_EDGE_URL), 0],
 ]) {
   test(`a new source ${name}`, () => {

@@ -80,6 +80,20 @@ class StateTest(unittest.TestCase):
         recording.pictures = [picture for picture in recording.pictures if picture.height == 180]
         self.assertEqual(recording.find_older_pictures(), [])
 
+    def test_hls_takeover_repeats_no_picture(self) -> None:
+        self.session.start_encoder(height=180)
+        self.session.open_player("transport=hls")
+        self.expect_playback()
+        self.evaluate_expression(RECORD_STATES_SCRIPT)
+        first_url = self.evaluate_expression("player.hls.levels[0].uri")
+        self.session.force_takeover()
+        wait_for_page(self.browser, f"player.hls?.levels[0] && player.hls.levels[0].uri != '{first_url}'")
+        recording = take_recording(self.browser)
+        wait_for_page(self.browser, "player.state == 'live' && probe.records.pictures.length > 60")
+        recording.extend(take_recording(self.browser))
+        self.assertEqual(recording.find_older_pictures(), [])
+        self.assertNotIn("ended", self.evaluate_expression("[...states]"))
+
     def test_hls_end_shows_no_older_picture_at_a_restart(self) -> None:
         self.session.start_encoder(height=180)
         self.session.open_player("transport=hls")

@@ -1,6 +1,7 @@
 """A cluster with the bundled stages, a timed encoder and a browser that watches it over TLS."""
 
 import re
+import signal
 import subprocess
 import tempfile
 from contextlib import ExitStack, closing
@@ -86,3 +87,10 @@ class ViewingSession:
     def find_replicas(self) -> list[str]:
         text = self.cluster.run_command("channel", "inspect", CHANNEL)
         return re.findall(r"^merger-\d+", text, re.MULTILINE)
+
+    def force_takeover(self) -> None:
+        """Kills a majority of the channel's mergers, and waits until others have taken its log over."""
+        killed_names = set(self.find_replicas()[:2])
+        for name in killed_names:
+            self.cluster.signal_node(name, signal.SIGKILL)
+        wait_until(lambda: len(set(self.find_replicas()) - killed_names) >= 2, "a takeover")

@@ -51,11 +51,13 @@ export class HlsPosition {
    */
   restorePosition(hls, video, playlist, signal) {
     const fragment = playlist.fragments.at(-1);
-    if (!fragment?.programDateTime || !this.hasPlayed(playlist)) return;
+    if (!fragment?.programDateTime) return;
     const position = fragment.start + REORDER_DELAY_S + (this.#dateMs - fragment.programDateTime) / 1000 + MIN_SEEK_DISTANCE_S;
     const defaultPosition = (playlist.live && hls.liveSyncPosition) || 0;
-    // A position far beyond the end is of another cluster's incarnation with the same number.
-    if (position <= defaultPosition || position >= playlist.edge + playlist.targetduration) return;
+    // A position far beyond the end is of another cluster's incarnation with the same number. Another incarnation continues the
+    // timeline after a takeover, but not in a new broadcast.
+    const maxPosition = playlist.edge + (this.hasPlayed(playlist) ? playlist.targetduration : 0);
+    if (position <= defaultPosition || position >= maxPosition) return;
     // For a position beyond an ended playlist, hls.js loads the first fragment, whose picture can appear before the seek.
     const startPosition = playlist.live ? position : Math.min(position, playlist.edge - POSITION_ROUNDING_S);
     if (!playlist.live) hls.startLoad(startPosition);
