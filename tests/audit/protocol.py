@@ -225,9 +225,9 @@ def encode_message(message: ClientMessage) -> bytes:
             return encode_frame(20, b"".join([
                 encode_bytes(message.channel.encode()), encode_bytes(message.language.encode()), empty,
                 b"\0" if message.cursor is None else struct.pack("<BQQ", 1, *message.cursor),
-                struct.pack("<?BBB", message.is_pinned, 255, 0, 0),
-                *(b"\0" if each is None else struct.pack("<Bq", 1, each)
-                  for each in message.last_timestamps_us)]))
+                struct.pack("<?BI", message.is_pinned, 255, 8),
+                encode_bytes(b"".join(b"\0" if each is None else struct.pack("<Bq", 1, each)
+                                      for each in message.last_timestamps_us))]))
         case Unit():
             return encode_frame(12, struct.pack("<BBQqiII", *message[:-1]) + encode_bytes(message.payload))
         case EndOfStream():
