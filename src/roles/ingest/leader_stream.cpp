@@ -21,6 +21,14 @@ LeaderStream::LeaderStream(const Runtime& runtime, ChannelId channel, const Publ
   history_->apply_request(request);
 }
 
+LeaderStream::~LeaderStream() {
+  close(false);
+  window_.for_each([this](const Unit& unit) {
+    if (unit.sequence < forwarded_end_[unit.source])
+      history_->add_abandoned_unit({unit, get_unit_time(unit).arrival});
+  });
+}
+
 void LeaderStream::open(Link& link, uint64_t serial) {
   link_ = &link;
   key_.serial = serial;

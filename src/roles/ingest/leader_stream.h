@@ -14,7 +14,7 @@ class LeaderStream {
   LeaderStream(const Runtime& runtime, ChannelId channel, const PublishRequest& request, bool is_backup,
                std::shared_ptr<SessionHistory> history);
 
-  ~LeaderStream() { close(false); }
+  ~LeaderStream();
   LeaderStream(const LeaderStream&) = delete;
   LeaderStream& operator=(const LeaderStream&) = delete;
 

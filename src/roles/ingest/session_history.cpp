@@ -32,6 +32,12 @@ void SessionHistory::apply_progress(const InputProgress& message) {
   if (message.released_time) offer_.released_time = message.released_time;
   ring_.add_rejections(message.progress.rejected);
   ring_.set_replay_duration(message.replay_duration);
+  for (const Source source : all_sources) {
+    auto& units = abandoned_units_[source];
+    for (; !units.empty() && units.begin()->first < ring_.get_summary().expired_end[source];
+         units.erase(units.begin()))
+      abandoned_byte_count_ -= units.begin()->second.unit.payload.size();
+  }
 }
 
 void SessionHistory::add_unit(StampedUnit stamped, Duration timestamp_offset, Instant now) {
@@ -40,6 +46,14 @@ void SessionHistory::add_unit(StampedUnit stamped, Duration timestamp_offset, In
   if (!ring_.add_unit(std::move(stamped), now)) return;
   offer_.settled.timestamp_offset = timestamp_offset;
   offer_.last_timestamps[source] = timestamp;
+}
+
+void SessionHistory::add_abandoned_unit(StampedUnit stamped) {
+  auto& units = abandoned_units_[stamped.unit.source];
+  const uint64_t sequence = stamped.unit.sequence;
+  const size_t size = stamped.unit.payload.size();
+  if (units.size() >= input_window_unit_count || abandoned_byte_count_ >= input_window_size) return;
+  if (units.try_emplace(sequence, std::move(stamped)).second) abandoned_byte_count_ += size;
 }
 
 void SessionHistory::settle_before(const Unit& unit, Duration timestamp_offset) {
@@ -59,6 +73,12 @@ void SessionHistory::send_offer(Link& link, const StreamKey& stream, bool has_pu
 void SessionHistory::send_replay(Link& link, const ReplayRequest& request) const {
   for (StampedUnit& stamped : ring_.list_units(request.range))
     link.send(ReplayUnit{request.stream, request.session_id, std::move(stamped)});
+  for (const Source source : all_sources) {
+    const auto& units = abandoned_units_[source];
+    for (auto item = units.lower_bound(request.range.first_sequence[source]);
+         item != units.end() && item->first < request.range.end_sequence[source]; ++item)
+      link.send(ReplayUnit{request.stream, request.session_id, item->second});
+  }
   link.send(ReplayEnd{request.stream, request.session_id, ring_.get_summary()});
 }
 

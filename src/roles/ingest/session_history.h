@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "adapters/links/link_pool.h"
 #include "client/unit_ring.h"
 #include "protocol/peer/replay_messages.h"
@@ -14,6 +16,9 @@ class SessionHistory {
   /// Call it before add_unit for the units that `message` settles.
   void apply_progress(const InputProgress& message);
   void add_unit(StampedUnit stamped, Duration timestamp_offset, Instant now);
+  /// Keeps a unit that was in flight when its connection closed. The publisher may get its acknowledgement on
+  /// the next connection, without sending it again.
+  void add_abandoned_unit(StampedUnit stamped);
   /// A publisher without SettledInput has continued at `unit`, so an unknown leader has settled the earlier
   /// ones.
   void settle_before(const Unit& unit, Duration timestamp_offset);
@@ -29,13 +34,16 @@ class SessionHistory {
   std::optional<SourceTime> get_last_timestamp() const {
     return std::max(offer_.last_timestamps.video, offer_.last_timestamps.audio);
   }
-  size_t get_payload_byte_count() const { return ring_.get_payload_byte_count(); }
+  size_t get_payload_byte_count() const { return ring_.get_payload_byte_count() + abandoned_byte_count_; }
 
  private:
   void advance_end(const PerSource<uint64_t>& end_sequence);
 
   ReplayOffer offer_;
   UnitRing ring_;
+  /// By sequence.
+  PerSource<std::map<uint64_t, StampedUnit>> abandoned_units_;
+  size_t abandoned_byte_count_ = 0;
   bool was_accepted_ = false;
 };
 

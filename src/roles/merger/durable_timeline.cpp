@@ -59,7 +59,10 @@ void DurableTimeline::record_commit(LogIndex commit_index) {
 
 bool DurableTimeline::describe_timeline(ChannelReport& report) const {
   const InputState& input = log_.input;
-  if (committed_session_id_ == 0 || committed_session_id_ != input.session_id) return false;
+  // After a cut, the directory may know a later session than the log.
+  if (committed_session_id_ == 0 || committed_session_id_ != input.session_id ||
+      input.is_timeline_unconfirmed)
+    return false;
   report.timeline_limit =
       find_reservation_end(*std::max(input.find_last_timestamp(), unreserved_timestamp_)) +
       timeline_reservation;

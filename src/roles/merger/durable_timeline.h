@@ -27,7 +27,8 @@ class DurableTimeline {
   /// Returns false if `timestamp` reaches the range that is reserved for the time after a cut.
   bool reserve_timestamp(SourceTime timestamp);
   void record_commit(LogIndex commit_index);
-  /// Returns false if the session has no committed unit, so that nothing is reported about it.
+  /// Returns false if the session has no committed unit or is unconfirmed, so that nothing is reported about
+  /// it.
   bool describe_timeline(ChannelReport& report) const;
 
  private:

@@ -33,6 +33,8 @@ bool InputReplay::lacks_input(const ReplayOffer& offer) const {
 bool InputReplay::is_cut_session(const ReplayOffer& offer) const {
   const InputState& input = log_.input;
   if (input.has_replaced_session(offer.session_id)) return false;
+  // A session has continued in this generation, so the other may have begun on the old side, after the cut.
+  if (input.cut_generation_number != 0 && !input.is_timeline_unconfirmed) return false;
   if (has_replaced(offer, input.session_id)) return true;
   // The directory knows of a later session, which may be the log's.
   if (timeline_.is_replaced(offer.session_id) && input.session_id != 0 &&
@@ -65,8 +67,9 @@ void InputReplay::handle_message(Link& link, const ReplayOffer& offer) {
   session->holders.push_back({&link, offer.stream, offer.has_publisher_ring, is_connected});
   session->is_log_behind |= is_log_behind;
   if (session->is_log_behind) return link.send(LogBehind{offer.stream});
+  // Another ingest may yet offer a later end, for units that this one has forwarded.
   link.send(
-      ReplayRequest{offer.stream, offer.session_id, {get_next_sequence(offer), offer.settled.end_sequence}});
+      ReplayRequest{offer.stream, offer.session_id, {get_next_sequence(offer), {UINT64_MAX, UINT64_MAX}}});
 }
 
 void InputReplay::handle_message(Link& /*link*/, ReplayUnit message) {
@@ -152,7 +155,8 @@ bool InputReplay::complete_session(Session& session, bool is_awaited) {
     return false;
   }
   // A publisher that is away may return with the missing units.
-  return (is_awaited && has_timed_out) || std::ranges::any_of(session.holders, [](const Holder& holder) {
+  return ((is_awaited || offer.is_ended) && has_timed_out) ||
+         std::ranges::any_of(session.holders, [](const Holder& holder) {
            return holder.is_connected && holder.state == exhausted;
          });
 }

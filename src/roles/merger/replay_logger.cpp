@@ -56,6 +56,10 @@ void ReplayLogger::log_unit(const StampedUnit& stamped) {
   Unit unit = stamped.unit;
   const Source source = unit.source;
   const uint64_t next_sequence = log_.input.sources[source].next_sequence;
+  // An ingest also returns the units whose outcome it has not learned.
+  const RejectedRange* range = replay_.find_rejected_range(source, unit.sequence);
+  if (unit.sequence >= offer_.settled.end_sequence[source] || (range != nullptr && range->contains(unit)))
+    return;
   unit.timestamp += log_.input.timestamp_offset;
   const bool needs_keyframe = source == Source::video && unit.sequence > next_sequence;
   if (unit.sequence < next_sequence || (needs_keyframe && !unit.has_flag(unit_flags::keyframe)) ||

@@ -29,8 +29,7 @@ void SessionReplay::add_unit(StampedUnit stamped) {
   const Source source = stamped.unit.source;
   const uint64_t sequence = stamped.unit.sequence;
   const size_t size = stamped.unit.payload.size();
-  if (source > Source::audio || sequence >= offer_.settled.end_sequence[source] ||
-      payload_byte_count_ + size > max_payload_byte_count ||
+  if (source > Source::audio || payload_byte_count_ + size > max_payload_byte_count ||
       units_.video.size() + units_.audio.size() >= max_unit_count)
     return;
   if (units_[source].try_emplace(sequence, std::move(stamped)).second) payload_byte_count_ += size;

@@ -274,6 +274,39 @@ TEST_F(InputReplayTest, CutSessionDoesNotDisplaceARestartedEncoder) {
   EXPECT_TRUE(input->has_publisher());
 }
 
+TEST_F(InputReplayTest, BackupFromTheOldSideDoesNotDisplaceAResumedSession) {
+  start_leader(10);
+  resume_session(1);
+  ReplayOffer offer = make_offer(20, {channel, 2}, 2);
+  offer.replaced_session_ids = {1};
+  offer_units(offer, 0);
+  tick_for(200ms);
+  EXPECT_EQ(get_input().session_id, 1);
+  EXPECT_TRUE(input->has_publisher());
+}
+
+TEST_F(InputReplayTest, SessionIsReportedOnlyOnceItHasResumed) {
+  start_leader(10);
+  ChannelReport report;
+  input->acknowledge_units(log.state.get_next_index());
+  input->describe_timeline(report);
+  EXPECT_EQ(report.session_id, 0);
+  resume_session(1);
+  input->describe_timeline(report);
+  EXPECT_EQ(report.session_id, 1);
+}
+
+TEST_F(InputReplayTest, UnitsWithoutAnOutcomeAreLoggedOnlyIfAnotherIngestHasAcknowledgedThem) {
+  start_leader(10);
+  input->handle_message(link, make_offer(20, closed_stream));
+  input->handle_message(link, make_offer(25));
+  send_replay(make_offer(25), 25, 25, {.rejected = {{Source::audio, RejectReason::late, 22, 23}}});
+  send_replay(make_offer(20, closed_stream), 10, 28);
+  EXPECT_EQ(get_input().get_next_sequences(), (PerSource<uint64_t>{25, 25}));
+  EXPECT_EQ(log.state.get_buffers().get_units().audio.get_end(), Position{24});
+  EXPECT_THAT(list_losses(), IsEmpty());
+}
+
 TEST_F(InputReplayTest, SessionWithoutSettledInputGetsItsOffsetFromTheDirectory) {
   start_leader(0);
   offer_units({.stream = open_stream, .session_id = 1}, 0);

@@ -207,6 +207,7 @@ TEST_F(TakeoverTimelineTest, SessionKeepsItsOffsetIfTheSurvivorIsOutdatedToo) {
 TEST_F(TakeoverTimelineTest, TimestampsDoNotGoBackIfABackupIsCutOffWithTheMajority) {
   const Client& backup = lose_majority_beside_backup(true);
   const Client& client = continue_session(1);
+  ASSERT_TRUE(run->get_simulation().run_until([&] { return backup.accepted.has_value(); }, 1s));
   send_packets(backup, 0, 0s);
   ASSERT_EQ(backup.progress.next_sequence.audio, packet_count);
   send_packets(client, packet_count, 2s);
