@@ -36,13 +36,14 @@ void DamageRepair::handle_reply(NodeId peer, const HistoryReply& reply) {
   next_request_time_ = environment_.now;
 }
 
-bool DamageRepair::is_unrepairable(LogIndex index) const {
+bool DamageRepair::is_unrepairable(LogIndex index, bool awaits_unreachable_holders) const {
   const auto& damage = log_.update_damage();
   const auto range = std::ranges::lower_bound(damage, index, {}, &LogRange::last_index);
   if (range == damage.end() || placement_.replicas.empty()) return false;
   const auto absent = absent_holders_.find(range->last_index);
   return std::ranges::all_of(list_holders(), [&](NodeId holder) {
-    return absent != absent_holders_.end() && contains_node(absent->second, holder);
+    return (!awaits_unreachable_holders && !environment_.is_up(holder)) ||
+           (absent != absent_holders_.end() && contains_node(absent->second, holder));
   });
 }
 

@@ -17,7 +17,7 @@ class DamageRepair {
   void request_next_range();
   void handle_reply(NodeId peer, const HistoryReply& reply);
   /// Every other holder is lost, or has answered that it lacks the damaged entry at `index`.
-  bool is_unrepairable(LogIndex index) const;
+  bool is_unrepairable(LogIndex index, bool awaits_unreachable_holders) const;
 
  private:
   std::vector<NodeId> list_holders() const;

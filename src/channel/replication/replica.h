@@ -39,9 +39,11 @@ class Replica {
   bool is_detached() const;
   /// This replica may vote, and has synced all retained history that still exists.
   bool is_complete() const { return !is_recovering() && !log_.is_history_pending(); }
-  /// The entry at `index` is damaged, and a peer may still supply it.
+  /// The entry at `index` is damaged, and a peer may still supply it. A takeover decides by itself
+  /// whether to wait for the unreachable ones.
   bool awaits_repair(LogIndex index) const {
-    return log_.is_damaged(index) && (damage_repair_ == nullptr || !damage_repair_->is_unrepairable(index));
+    return log_.is_damaged(index) &&
+           (damage_repair_ == nullptr || !damage_repair_->is_unrepairable(index, !is_taking_over()));
   }
   /// The leader could not commit without this follower, because another voter is down or lags.
   bool is_needed_by_leader() const;
@@ -63,6 +65,8 @@ class Replica {
   const Takeover::Adoption* find_adoption() const;
   /// See OutputCut::shared_bundle_ends.
   void start_generation(std::vector<BundleIndex> shared_bundle_ends);
+  /// Replaces start_generation if the state cannot be rebuilt from the adopted log.
+  void withdraw_adoption(LogIndex unreadable_index);
   void handle_ingest_seal(NodeId ingest, Term term, std::optional<SourceTime> released_bound);
 
   void set_placement(Placement placement);

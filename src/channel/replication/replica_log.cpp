@@ -181,6 +181,13 @@ void ReplicaLog::truncate_from(LogIndex index) {
   ++truncation_count_;
 }
 
+void ReplicaLog::cut_entries(LogIndex index) {
+  truncate_from(index);
+  std::erase_if(damage_, [&](const LogRange& range) { return range.first_index >= index; });
+  for (LogRange& range : damage_) range.last_index = std::min(range.last_index, index - 1);
+  if (!has_head()) discard_entries();
+}
+
 void ReplicaLog::discard_entries() {
   truncate_from(LogIndex{1});
   outline_ = LogOutline({});

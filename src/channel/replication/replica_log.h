@@ -58,6 +58,7 @@ class ReplicaLog {
   bool has_head() const {
     return find_checkpoint(std::numeric_limits<BundleIndex>::max(), get_last_index()).has_value();
   }
+  bool is_head_damaged() const { return !damage_.empty() && damage_.back().last_index > find_head_base(); }
   bool has_stream_end() const {
     return !outline_.get_checkpoints().empty() && outline_.get_checkpoints().back().value.has_stream_end;
   }
@@ -115,6 +116,8 @@ class ReplicaLog {
   /// Makes the log agree with `suffix`, which is from a log of `generation`. Returns false, with no change,
   /// if it lacks the preceding entry.
   bool merge_suffix(LogSuffix suffix, uint32_t generation = 0);
+  /// Removes the entries from `index` on, and all others if they have no head then.
+  void cut_entries(LogIndex index);
   /// Empties the log, and keeps the term and the vote.
   void discard_entries();
   void advance_commit_index(LogIndex index) { commit_index_ = std::max(commit_index_, index); }

@@ -67,7 +67,8 @@ SealAnswer Replica::make_seal_answer(uint32_t round) const {
           .last_entry = log_.get_last_entry(),
           .committed_entry = {log_.get_entry_term(commit_index), commit_index},
           .membership = log_.get_membership(),
-          .has_head = log_.has_head(),
+          // Only the recovery leader itself can adopt the entries before a damaged one.
+          .has_head = log_.has_head() && (is_taking_over() || !log_.is_head_damaged()),
           .has_stream_end = log_.has_stream_end()};
 }
 
@@ -115,6 +116,12 @@ void Replica::handle_ingest_seal(NodeId ingest, Term term, std::optional<SourceT
 const Takeover::Adoption* Replica::find_adoption() const {
   const auto* takeover = std::get_if<Takeover>(&state_);
   return takeover == nullptr ? nullptr : takeover->find_adoption();
+}
+
+void Replica::withdraw_adoption(LogIndex unreadable_index) {
+  std::get<Takeover>(state_).handle_unreadable_entry(unreadable_index);
+  // The cut may remove committed entries.
+  trusted_generations_ = {get_generation_number(get_term())};
 }
 
 void Replica::start_generation(std::vector<BundleIndex> shared_bundle_ends) {

@@ -83,6 +83,12 @@ void Takeover::handle_answer(NodeId peer, const SealAnswer& answer) {
   advance_phase();
 }
 
+void Takeover::handle_unreadable_entry(LogIndex index) {
+  unreadable_index_ = index;
+  answers_.erase(environment_.self);
+  phase_.emplace<Sealing>();
+}
+
 void Takeover::handle_ingest_seal(NodeId ingest, std::optional<SourceTime> released_bound) {
   if (ingest != generation_.ingest) return;
   is_ingest_sealed_ = true;
@@ -119,7 +125,7 @@ std::vector<std::pair<uint32_t, Membership>> Takeover::list_open_generations() c
 
 bool Takeover::is_lossless(const NodePredicate& is_counted) const {
   const NodeId source = choose_source();
-  if (generation_.is_log_behind || source == NodeId::none ||
+  if (generation_.is_log_behind || unreadable_index_ || source == NodeId::none ||
       answers_.at(source).last_entry < answers_.at(find_most_current_node(/*needs_head=*/false)).last_entry)
     return false;
   return std::ranges::all_of(list_open_generations(), [&](const auto& generation) {
@@ -141,7 +147,7 @@ bool Takeover::may_cut() const {
   if (generation_.ingest != NodeId::none && !is_overdue) return false;
   // Nothing could replay what a cut loses, so no missing node may hold a further unit.
   const NodeId source = choose_source();
-  return (source != NodeId::none && answers_.at(source).has_stream_end) ||
+  return (source != NodeId::none && answers_.at(source).has_stream_end && !unreadable_index_) ||
          std::ranges::all_of(holders, has_answered);
 }
 
@@ -204,6 +210,8 @@ void Takeover::handle_entries(NodeId peer, RecoveryEntries message) {
 }
 
 void Takeover::adopt_log(bool is_lossless) {
+  const uint32_t generation = log_.get_generation();
+  if (unreadable_index_ && log_.is_damaged(*unreadable_index_)) log_.cut_entries(*unreadable_index_);
   const EntryId last_entry = log_.get_last_entry();
   for (const auto& [node, answer] : answers_) {
     const auto [term, index] = answer.committed_entry;
@@ -213,7 +221,10 @@ void Takeover::adopt_log(bool is_lossless) {
       log_.advance_commit_index(index);
   }
   // Beyond the commit index, the source may be a deposed leader whose entries viewers have never received.
-  const LogIndex shared_index = is_lossless ? last_entry.index : log_.get_commit_index();
+  LogIndex shared_index = is_lossless ? last_entry.index : log_.get_commit_index();
+  // That index may be the commit of a generation whose record is cut.
+  if (log_.get_generation() < generation)
+    shared_index = std::min(shared_index, log_.get_recorded_commit_index());
   phase_.emplace<Adoption>(Adoption{is_lossless, generation_.is_log_behind ? LogIndex{} : shared_index});
 }
 

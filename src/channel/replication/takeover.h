@@ -30,6 +30,8 @@ class Takeover {
   /// Only with an adoption. `shared_bundle_ends` follow from its shared index.
   GenerationRecord make_record(std::vector<BundleIndex> shared_bundle_ends) const;
 
+  /// Withdraws the adoption. Unless a peer repairs that entry first, the next one ends before it.
+  void handle_unreadable_entry(LogIndex index);
   void handle_answer(NodeId peer, const SealAnswer& answer);
   void handle_entries(NodeId peer, RecoveryEntries message);
   void handle_ingest_seal(NodeId ingest, std::optional<SourceTime> released_bound);
@@ -77,6 +79,7 @@ class Takeover {
   uint32_t round_ = 0;
   std::map<NodeId, SealAnswer> answers_;
   std::set<NodeId> asked_nodes_;
+  std::optional<LogIndex> unreadable_index_;
   bool is_ingest_sealed_ = false;
   std::optional<SourceTime> released_bound_;
   /// From then on, a takeover that may cut the log awaits no answer.

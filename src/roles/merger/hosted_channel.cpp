@@ -85,33 +85,30 @@ void HostedChannel::follow_role() {
     return;
   spdlog::info("stopped leading: channel={:?} incarnation={} term={}", get_name(), to_integer(get_id()),
                std::exchange(led_term_, Term{}));
+  adoption_ = nullptr;
   rebuild_ = nullptr;
   leader_ = nullptr;
   if (std::exchange(report_, std::nullopt)) directory_.withdraw_report(get_id());
 }
 
 void HostedChannel::continue_adoption(const Takeover::Adoption& adoption) {
-  std::vector<BundleIndex> shared_bundle_ends;
   led_term_ = replica_.get_term();
-  if (rebuild_ == nullptr && !adoption.is_lossless && adoption.shared_index != LogIndex{}) {
-    rebuild_ = LogReplay::create(driver_.get_log(), std::array{std::numeric_limits<BundleIndex>::max()},
-                                 adoption.shared_index, handlers_.request_flush);
-  }
-  if (rebuild_ != nullptr) {
-    const LogReplay::Status status = rebuild_->replay_available(adoption.shared_index);
-    if (status == LogReplay::Status::in_progress) return;
-    if (status == LogReplay::Status::complete) {
-      for (const OutputCursor& output : rebuild_->get_state().get_outputs().outputs)
-        shared_bundle_ends.push_back(output.next_bundle);
-    }
-    rebuild_ = nullptr;
+  if (adoption_ == nullptr)
+    adoption_ = std::make_unique<AdoptionReplay>(driver_.get_log(), adoption, handlers_.request_flush);
+  const LogReplay::Status status = adoption_->replay_available();
+  if (status == LogReplay::Status::in_progress) return;
+  const std::unique_ptr<AdoptionReplay> replay = std::move(adoption_);
+  if (status == LogReplay::Status::failed) {
+    spdlog::error("cannot read the adopted log: channel={:?} incarnation={} index={}", get_name(),
+                  to_integer(get_id()), replay->get_next_index());
+    return replica_.withdraw_adoption(replay->get_next_index());
   }
   spdlog::info(
       "took over the log: channel={:?} incarnation={} generation={} is_lossless={} last_index={} "
       "shared_index={}",
       get_name(), to_integer(get_id()), get_generation_number(led_term_), adoption.is_lossless,
       driver_.get_log().get_last_index(), adoption.shared_index);
-  driver_.run_step([&] { replica_.start_generation(std::move(shared_bundle_ends)); });
+  driver_.run_step([&] { replica_.start_generation(replay->get_shared_bundle_ends()); });
 }
 
 void HostedChannel::continue_rebuild() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roles/merger/adoption_replay.h"
 #include "roles/merger/channel_leader.h"
 #include "roles/merger/replica_driver.h"
 #include "roles/merger/replica_reporter.h"
@@ -84,7 +85,6 @@ class HostedChannel {
   /// Stops the leader's work as soon as the replica no longer leads its term, before it can append again.
   void follow_role();
   void continue_rebuild();
-  /// Finds the bundles that the adopted log shares with its earlier generation, and then starts the new one.
   void continue_adoption(const Takeover::Adoption& adoption);
   void report_to_coordinator();
 
@@ -97,8 +97,9 @@ class HostedChannel {
   bool is_stopping_ = false;
   ReplicaReporter replica_reporter_;
 
-  /// The term of `rebuild_` and `leader_`.
+  /// The term of the next three.
   Term led_term_{};
+  std::unique_ptr<AdoptionReplay> adoption_;
   std::unique_ptr<LogReplay> rebuild_;
   std::unique_ptr<ChannelLeader> leader_;
   std::optional<ChannelReport> report_;

@@ -295,6 +295,19 @@ TEST_F(SurvivingCopyTest, ReplayReplacesADamagedEntryOfTheOnlyCopy) {
   expect_complete_log();
 }
 
+TEST_F(SurvivingCopyTest, DamagedEntryDoesNotWaitForUnreachableHolders) {
+  plan.cluster.node_counts[Role::merger] = 5;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  for (SimulatedNode* node : replicas) SimulatedCluster::kill_node(*node);
+  SimulatedDisk::Replica& replica = replicas[0]->data.disk.replicas.at(first_incarnation);
+  replica.damaged_indexes.insert(LogIndex{replica.entries.size() - 20});
+  get_cluster().start_node(*replicas[0]);
+  run_for(8s);
+  restart_edges();
+  expect_complete_log();
+}
+
 TEST_F(SurvivingCopyTest, ReplayCompletesTheBestCopy) {
   plan.faults.exceeds_durability_promise = true;
   plan.cluster.node_counts[Role::merger] = 5;
