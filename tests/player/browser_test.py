@@ -13,7 +13,7 @@ from itertools import pairwise
 from browsers import wait_for_page
 from sync_fixture import BEEP_COUNT, MAX_SKEW_S, SyncFixture
 from timed_encoder import FRAME_RATE
-from viewing_session import CHANNEL, ROLES
+from viewing_session import ROLES
 
 
 class BrowserTest(SyncFixture):

@@ -442,10 +442,14 @@ void FeedPool::evaluate_outage(const Feed& feed, FeedStatus& status) const {
   status.is_cut_off = outage.is_cut_off(timing, resolution_time) &&
                       (topology_.choose_other_edge() != nullptr || !directory_.is_coordinator_reachable());
   status.is_probably_cut_off = outage.is_probably_cut_off(timing) && topology_.choose_other_edge() != nullptr;
+  // All of the mergers may be on this side of a partition, and have been taken over on the other one.
+  const bool may_be_replaced = !outage.is_coordinator_responsive &&
+                               outage.stall_time >= 2 * timing.silence_timeout && !feed.get_range() &&
+                               feed.get_suspension_reason().empty();
   // The links of a new feed may still be connecting.
   status.may_be_cut_off =
       (feed.get_cache() != nullptr || outage.stall_time >= timing.get_handshake_timeout()) &&
-      outage.may_be_cut_off(timing);
+      (outage.may_be_cut_off(timing) || may_be_replaced);
 }
 
 }  // namespace tracksplit

@@ -9,6 +9,10 @@ namespace {
 constexpr BundleIndex min_lookahead_distance = 8;
 constexpr BundleIndex max_lookahead_distance = 2048;
 
+bool has_cached_references(const Feed& feed, BundleIndex index) {
+  return index < feed.get_cache()->get_video_end() && feed.get_cache()->has_references(index);
+}
+
 // A new live feed starts at the last join point, which the leader may have to read from disk. The bundles at
 // the cursor of a viewer that has just left another edge are still in the leader's memory.
 Feed* find_lookahead_feed(ViewerContext& context, const Feed& current, ChannelId channel_id,
@@ -35,8 +39,9 @@ std::variant<Feed*, Error> select_feed(ViewerContext& context, const Feed& curre
   const bool is_live = !current.get_range();
   if (is_live && can_read_live(current, next_bundle, needs_references))
     return needs_references ? nullptr : find_lookahead_feed(context, current, channel_id, next_bundle);
-  const bool is_in_range = !is_live && current.get_range()->contains(next_bundle) &&
-                           (!needs_references || current.includes_references());
+  const bool is_in_range =
+      !is_live && current.get_range()->contains(next_bundle) &&
+      (!needs_references || current.includes_references() || has_cached_references(current, next_bundle));
   // Its bundles may be the only copy of their units.
   if (is_in_range && current.is_replaced()) return nullptr;
   const ChannelEntry* channel = context.directory.find_channel(channel_id);

@@ -37,7 +37,9 @@ ReadResult splice_viewer(ViewerPosition& position, const Generations& generation
 
   position.record_timestamps();
   TrackTimestamps timestamps = position.get_last_timestamps();
-  if (!has_media_timestamp(timestamps) && (next_bundle > shared_end || !is_ancestor)) {
+  // Without timestamps, only a cursor can stand for units that another edge has sent.
+  const bool may_have_units = position.get_request().cursor && next_bundle != 0;
+  if (!has_media_timestamp(timestamps) && may_have_units && (next_bundle > shared_end || !is_ancestor)) {
     const std::optional<SourceTime> bound = generations.find_released_bound(generation);
     if (!bound) {
       return Error{.code = ErrorCode::cursor_expired,

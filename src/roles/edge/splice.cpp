@@ -12,22 +12,18 @@ std::optional<SourceTime> find_bundle_time(const BundleCache::Entry& entry, cons
   return std::nullopt;
 }
 
-/// Counts the units up to `limit`, and clears it if a later one follows.
+/// Counts the units up to `limit`, and clears it if they reach it.
 size_t count_repeated_units(const std::vector<OutputUnit>& units, std::optional<SourceTime>& limit) {
   const auto first_new =
       std::ranges::find_if(units, [&](const OutputUnit& output) { return output.unit.timestamp > limit; });
-  if (first_new != units.end()) limit.reset();
+  if (!units.empty() && units.back().unit.timestamp >= limit) limit.reset();
   return first_new - units.begin();
 }
 
 }  // namespace
 
 Splice::Splice(const TrackTimestamps& last_timestamps, Decoder decoder)
-    : limits_(last_timestamps), decoder_(decoder) {
-  // The viewer has passed the bundle of every older caption, even if it does not know that caption.
-  if (const auto time = std::max(limits_.frame, limits_.packet))
-    limits_.caption = std::max(limits_.caption, std::optional(*time - max_caption_lag - max_skew));
-}
+    : limits_(last_timestamps), decoder_(decoder) {}
 
 BundleEdit Splice::add_bundle(const BundleCache& cache, size_t output_index, BundleIndex index) {
   const BundleCache::Entry& entry = cache.get_entry(index);

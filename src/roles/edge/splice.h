@@ -1,7 +1,6 @@
 #pragma once
 
 #include "protocol/client/client_messages.h"
-#include "protocol/stored/directory_entries.h"
 #include "roles/edge/bundle_cache.h"
 
 namespace tracksplit {
@@ -34,8 +33,8 @@ class Splice {
   Decoder decoder_;
 };
 
-/// A caption can follow its audio in a bundle that is this much later.
-inline constexpr Duration max_caption_lag = max_output_delay;
+/// Exceeds the source time by which a caption follows its audio, even while its stage starts or fails over.
+inline constexpr Duration max_caption_lag = 30s;
 
 /// Returns the timestamps of a viewer that has read the output's cached bundles before `end`.
 TrackTimestamps find_last_timestamps(const BundleCache& cache, size_t output_index, BundleIndex end);

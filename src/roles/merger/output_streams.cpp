@@ -21,20 +21,6 @@ BundleIndex find_fastest_bundle(const OutputProgress& progress) {
   return std::ranges::max(progress.outputs, {}, &OutputCursor::next_bundle).next_bundle;
 }
 
-/// Returns a join point at or before `bundle`, or else the earliest bundle on the way that the log retains.
-BundleIndex find_join_point(const StoredLog& log, BundleIndex bundle) {
-  BundleIndex first_retained = bundle;
-  for (auto index = log.find_checkpoint(bundle, log.get_commit_index()); index;
-       index = log.find_checkpoint(bundle, *index - 1)) {
-    if (*index == LogIndex{}) return 0;
-    first_retained = std::min(first_retained, log.get_checkpoint(*index).next_bundle);
-    const BundleIndex join_point =
-        decode<ChannelSnapshot>(log.get_checkpoint(*index).snapshot).outputs.last_join_bundle;
-    if (join_point <= bundle) return log.find_checkpoint(join_point, *index) ? join_point : first_retained;
-  }
-  return first_retained;
-}
-
 }  // namespace
 
 OutputStreams::OutputStreams(Runtime& runtime, const StoredLog& log, WorkBudget& budget, NodeClocks& clocks,
@@ -76,9 +62,23 @@ OutputStreams::JoinPoint OutputStreams::find_delayed_join_point() const {
   return point;
 }
 
+OutputStreams::JoinPoint OutputStreams::find_join_point(BundleIndex bundle) const {
+  BundleIndex first_retained = bundle;
+  for (auto index = log_.find_checkpoint(bundle, log_.get_commit_index()); index;
+       index = log_.find_checkpoint(bundle, *index - 1)) {
+    if (*index == LogIndex{}) return {};
+    first_retained = std::min(first_retained, log_.get_checkpoint(*index).next_bundle);
+    const BundleIndex join_point =
+        decode<ChannelSnapshot>(log_.get_checkpoint(*index).snapshot).outputs.last_join_bundle;
+    if (join_point <= bundle && log_.find_checkpoint(join_point, *index)) return {join_point};
+  }
+  return {first_retained, log_.is_history_pending()};
+}
+
 bool OutputStreams::update_join_point(Subscription& subscription) const {
   if (!subscription.awaits_history || subscription.is_accepted) return true;
-  const JoinPoint point = find_delayed_join_point();
+  const JoinPoint point = subscription.dependent_bundle ? find_join_point(*subscription.dependent_bundle)
+                                                        : find_delayed_join_point();
   subscription.next_video = point.bundle;
   std::ranges::fill(subscription.next_audio, point.bundle);
   subscription.awaits_history = point.awaits_history;
@@ -87,10 +87,8 @@ bool OutputStreams::update_join_point(Subscription& subscription) const {
 
 void OutputStreams::open(Link& link, const Subscribe& request) {
   const auto [first_bundle, awaits_history] =
-      request.first_bundle
-          ? JoinPoint{request.starts_at_join_point ? find_join_point(log_, *request.first_bundle)
-                                                   : *request.first_bundle}
-          : find_delayed_join_point();
+      request.first_bundle ? JoinPoint{*request.first_bundle, request.starts_at_join_point}
+                           : find_delayed_join_point();
   subscriptions_.push_back(
       {.link = &link,
        .stream = request.stream,
@@ -98,7 +96,8 @@ void OutputStreams::open(Link& link, const Subscribe& request) {
        .next_video = first_bundle,
        .next_audio = std::vector(log_.get_config().outputs.size(), first_bundle),
        .is_start_optional = !request.first_bundle,
-       .awaits_history = awaits_history});
+       .awaits_history = awaits_history,
+       .dependent_bundle = request.first_bundle});
   Subscription& subscription = subscriptions_.back();
   if (request.next_bundles.size() == subscription.next_audio.size() &&
       std::ranges::min(request.next_bundles) == request.first_bundle) {

@@ -48,6 +48,8 @@ class OutputStreams {
     bool is_start_optional = false;
     /// See JoinPoint.
     bool awaits_history = false;
+    /// With Subscribe::starts_at_join_point.
+    std::optional<BundleIndex> dependent_bundle;
     uint32_t viewer_count = 0;
     bool is_accepted = false;
     bool is_live = false;
@@ -58,13 +60,15 @@ class OutputStreams {
 
   struct JoinPoint {
     BundleIndex bundle = 0;
-    /// `bundle` is not due yet, and the log is still fetching the earlier ones.
+    /// `bundle` is not due yet or lacks its references, and the log is still fetching the earlier ones.
     bool awaits_history = false;
   };
 
   /// Returns a join point that the most delayed output has passed, or the oldest one in the log.
   JoinPoint find_delayed_join_point() const;
-  /// Returns false while `subscription` waits for a join point that is due.
+  /// Returns a join point at or before `bundle`, or else the earliest bundle on the way that the log retains.
+  JoinPoint find_join_point(BundleIndex bundle) const;
+  /// Returns false while `subscription` waits for its join point.
   bool update_join_point(Subscription& subscription) const;
   void send(Subscription& subscription, const Release& release);
   void accept(Subscription& subscription);

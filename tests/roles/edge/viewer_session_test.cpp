@@ -493,6 +493,23 @@ TEST_P(ViewerSessionTest, CutOffEdgeWithAStaleViewReleasesItsViewers) {
   EXPECT_LT(recording.get_longest_gap(), 600ms);
 }
 
+TEST_P(ViewerSessionTest, EdgeWithoutACoordinatorAdvisesToHedgeWhileItsLeaderIsIdle) {
+  const Recording& recording = add_viewer();
+  add_edge();
+  simulation.run_for(1s);
+  channel.is_stalled = {true, true};
+  simulation.run_for(2s);
+  EXPECT_EQ(edge.get_metric("/counters/switch_advice_count"), 0);
+  view.is_coordinator_reachable = false;
+  simulation.run_for(200ms);
+  EXPECT_EQ(edge.get_metric("/counters/switch_advice_count"), 1);
+  simulation.run_for(5s);
+  channel.is_stalled = {};
+  simulation.run_for(1s);
+  expect_live(recording);
+  EXPECT_THAT(recording.interruptions, IsEmpty());
+}
+
 TEST_F(NativeSessionTest, EdgeInAMinorityZoneRedirectsAViewerThatCannotHedge) {
   const EdgeNode& other_edge = add_edge();
   for (const auto& [has_coordinator, max_gap] : {std::pair(true, 1700ms), std::pair(false, 1200ms)}) {
