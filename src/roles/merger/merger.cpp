@@ -138,8 +138,8 @@ class Merger::Impl {
   void handle_tick() {
     batch_.handle_messages();
     lag_announcer_.handle_tick(store_.lacks_bandwidth());
-    video_pool_.handle_tick();
-    audio_pool_.handle_tick();
+    video_pool_.handle_tick(!channels_.get_slots().empty());
+    audio_pool_.handle_tick(!channels_.get_slots().empty());
     peers_.check_links();
     const Reachability::Verdict verdict = reachability_.check_links();
     replica_context_.environment.cut_off_mask = verdict.cut_off_mask;

@@ -90,8 +90,13 @@ bool ProcessorPool::has_suspected_processor() const {
   });
 }
 
-void ProcessorPool::handle_tick() {
+void ProcessorPool::handle_tick(bool has_replicas) {
   const Instant now = runtime_.get_observed_time();
+  if (std::exchange(has_replicas_, has_replicas) != has_replicas && !covers_pool_) {
+    is_window_stale_ = true;
+    // Links that are still opening are no shortage.
+    window_scale_time_ = now;
+  }
   refresh_links();
   // Heartbeats take time that a full processor needs. It is no target until a report shows that it is alive.
   for (const auto& [id, processor] : placement_.get_processors()) {
@@ -144,7 +149,10 @@ void ProcessorPool::update_window() {
   }
 
   merger_count = std::max<size_t>(merger_count, 1);
-  const size_t size = window_scale_ * compute_window_size(pool.size(), merger_count);
+  size_t size = window_scale_ * compute_window_size(pool.size(), merger_count);
+  // A window into a larger pool shifts with every node that joins. In a starting cluster, the handshakes
+  // of mergers that have no use for it yet would starve the registrations.
+  if (!has_replicas_ && size < pool.size()) size = 0;
   const NodeEntry* self = directory_.find_node(directory_.get_self_id());
   size_t offset = 0;
   // The coordinator's `down` is only a hint, so such a node is dialed too, without counting toward the size.

@@ -21,7 +21,7 @@ class ProcessorPool {
   void handle_link_up(NodeId node);
   void handle_link_down(NodeId node, LinkLoss loss);
   void handle_load(NodeId node, const ProcessorLoad& load);
-  void handle_tick();
+  void handle_tick(bool has_replicas);
 
   /// Dials the holder of an earlier leader's lease, even if it is outside the window.
   void add_inherited_processor(NodeId node);
@@ -41,6 +41,7 @@ class ProcessorPool {
   ProcessorPlacement placement_;
 
   bool is_window_stale_ = true;
+  bool has_replicas_ = false;
   bool covers_pool_ = false;
   /// Doubles whenever the window has no capacity, and halves again after a minute without a shortage.
   size_t window_scale_ = 1;
