@@ -58,6 +58,7 @@ class DirectoryClient::Impl {
     self_ = self;
     self_.id = options_.self_id;
     self_.protocol_version = peer_protocol_version;
+    self_.base_urls = options_.base_urls;
     if (self_.role != Role::ingest) view_.hide_expired_entries();
     handlers_ = std::move(handlers);
     load_timer_.emplace(runtime_, load_report_interval, [this] {

@@ -21,6 +21,8 @@ struct DirectoryClientOptions {
   std::function<void()> on_drain_request;
   /// This node was declared lost, which is final. It may be called more than once.
   std::function<void()> on_lost;
+  /// See NodeEntry.
+  std::vector<std::string> base_urls;
 };
 
 /// Follows the directory of the active coordinator: one snapshot, then deltas. While no coordinator is

@@ -4,11 +4,8 @@
 
 #include <thread>
 
-#include "app/admin/channel_creation.h"
-#include "app/admin/cluster_client.h"
-#include "app/admin/event_json.h"
+#include "app/admin/admin_routes.h"
 #include "base/http/http_server.h"
-#include "base/security/access_token.h"
 #include "embedded/admin_files.h"
 
 namespace tracksplit {
@@ -17,6 +14,8 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t max_connection_count = 256;
+/// A show may have a logo among its parameters.
+constexpr size_t max_body_size = size_t{256} << 10;
 
 const char* get_content_type(std::string_view file_name) {
   if (file_name.ends_with(".html")) return "text/html; charset=utf-8";
@@ -68,7 +67,7 @@ class AdminServer::Impl {
         cluster_(loop_, options_.coordinator_addresses),
         server_(loop_, options_.listen_address,
                 [this](auto id, const HttpRequest& request) { handle_request(id, request); },
-                {.max_connection_count = max_connection_count, .tls = make_tls_context(TlsUsage::server)}),
+                {.max_connection_count = max_connection_count, .max_body_size = max_body_size, .tls = make_tls_context(TlsUsage::server)}),
         address_(server_.get_address()),
         thread_([this] {
           cluster_.fetch_coordinator_names();
@@ -108,14 +107,17 @@ class AdminServer::Impl {
       if (result.outcome == AdminOutcome::conflict) return send_result(401, result.body);
       if (result.outcome != AdminOutcome::ok) return on_result(result);
       try {
-        route_request(request, on_result);
+        const AdminCall call = route_request(request, verdict.admin_grant, options_);
+        const std::optional<std::string> refusal =
+            find_permission_refusal(verdict.admin_grant, call.permission, request.method == "GET", call.name);
+        refusal ? send_result(403, {{"error", *refusal}}) : call.execute(cluster_, on_result);
       } catch (const std::invalid_argument& error) {
         on_result(make_admin_error(AdminOutcome::invalid_request, error.what()));
       }
     };
     if (!options_.check_token) return on_revocation_check({});
     cluster_.execute_request(
-        {.action = AdminAction::check_credential, .name = verdict.token_id, .key_id = verdict.key_id},
+        AdminRequest{.action = AdminAction::check_credential, .name = verdict.token_id, .key_id = verdict.key_id},
         on_revocation_check);
   }
 
@@ -132,52 +134,6 @@ class AdminServer::Impl {
     }
     if (pending_count_ >= max_connection_count) return make_error_response(503, "too many pending requests");
     return std::nullopt;
-  }
-
-  void route_request(const HttpRequest& request, const ClusterClient::Handler& on_result) {
-    // The third and fifth segments are names.
-    std::vector<std::string> segments = request.path;
-    const std::string name = segments.size() > 2 ? std::exchange(segments[2], "{name}") : "";
-    const std::string stage = segments.size() > 4 ? std::exchange(segments[4], "{stage}") : "";
-    const std::string route = fmt::format("{} /{}", request.method, fmt::join(segments, "/"));
-    if (route == "GET /v1/cluster") {
-      cluster_.get_cluster([this, on_result](AdminResult result) {
-        if (result.outcome == AdminOutcome::ok) result.body["serving_coordinator"] = options_.node_name;
-        on_result(std::move(result));
-      });
-    } else if (route == "GET /v1/nodes") {
-      cluster_.list_nodes(on_result);
-    } else if (route == "POST /v1/nodes/{name}/drain") {
-      cluster_.drain_node(name, request.query.contains("force") && request.query.at("force") == "true",
-                          on_result);
-    } else if (route == "DELETE /v1/nodes/{name}") {
-      cluster_.execute_request({AdminAction::remove_node, name}, on_result);
-    } else if (route == "GET /v1/channels") {
-      cluster_.list_channels(request.query.contains("names") ? request.query.at("names") : "*", on_result);
-    } else if (route == "GET /v1/events") {
-      cluster_.list_events(parse_event_query(request.query), on_result);
-    } else if (route == "POST /v1/channels") {
-      cluster_.execute_request(parse_channel_creation(json::parse(request.body, nullptr, false)), on_result);
-    } else if (route == "GET /v1/channels/{name}") {
-      cluster_.inspect_channel(name, on_result);
-    } else if (route == "DELETE /v1/channels/{name}") {
-      cluster_.execute_request({AdminAction::stop_channel, name}, on_result);
-    } else if (route == "PATCH /v1/channels/{name}/stages/{stage}/parameters") {
-      cluster_.execute_request(
-          {.action = AdminAction::set_parameters, .name = name, .stage = stage, .parameters = request.body},
-          on_result);
-    } else if (route == "POST /v1/channels/{name}/end") {
-      cluster_.execute_request({AdminAction::end_channel, name}, on_result);
-    } else if (route == "POST /v1/channels/{name}/allow") {
-      cluster_.execute_request({AdminAction::allow_channel, name}, on_result);
-    } else if (route == "POST /v1/revocations/{name}") {
-      cluster_.execute_request({AdminAction::revoke_credential, get_revocation_id(name)}, on_result);
-    } else if (route == "DELETE /v1/revocations/{name}") {
-      cluster_.execute_request({AdminAction::allow_credential, get_revocation_id(name)}, on_result);
-    } else {
-      on_result(
-          make_admin_error(AdminOutcome::not_found, fmt::format("no route {:?}; see /openapi.json", route)));
-    }
   }
 
   AdminServerOptions options_;

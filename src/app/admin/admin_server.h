@@ -16,6 +16,8 @@ struct AdminServerOptions {
   std::optional<TlsFiles> tls;
   /// Checks the bearer token of each API request. Null allows everyone.
   TokenCheck check_token;
+  /// Has the keys with which the API issues tokens, if any.
+  std::string credentials_directory;
 };
 
 /// Serves the API of openapi.json and the dashboard from a thread of its own. It forwards to whichever

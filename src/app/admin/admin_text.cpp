@@ -67,6 +67,11 @@ std::string format_names(const std::string& heading, const json& names) {
                      count < names.size() ? fmt::format(" and {} more", names.size() - count) : "");
 }
 
+std::string format_next_page(const json& body) {
+  return body.value("has_more", false) ? fmt::format("\nMore with --cursor {}\n", format_field(body, "next_cursor"))
+                                       : "";
+}
+
 std::string format_problems(const json& channels_by_problem) {
   std::string text;
   for (const auto& [problem, names] : channels_by_problem.items())
@@ -134,6 +139,36 @@ std::string format_channels(const json& body) {
        {std::pair("Stopped channels", "stopped_channels"), {"Revoked tokens and keys", "revoked_ids"}}) {
     if (!body.value(key, json()).empty()) text += fmt::format("\n{}: {}\n", label, format_field(body, key));
   }
+  return text + format_next_page(body);
+}
+
+std::string format_shows(const json& body) {
+  return format_table(body.at("shows"), {{"SHOW", "name"},
+                                         {"STATE", "state"},
+                                         {"PIPELINE", "pipeline"},
+                                         {"LANGUAGES", "languages"},
+                                         {"DELAY_MS", "playout_delay_ms"},
+                                         {"PRIORITY", "priority"},
+                                         {"BLUR", "blur"}}) +
+         format_next_page(body);
+}
+
+std::string format_show_detail(const json& show) {
+  constexpr size_t max_line_size = 200;
+  std::string text = fmt::format("Show {} is {}.\n", format_field(show, "name"), format_field(show, "state"));
+  const auto add_line = [&](const std::string& label, const json& value) {
+    if (value.empty()) return;
+    const std::string line = format_value(value.is_object() ? json(value.dump(-1, ' ', true)) : value);
+    text += fmt::format("  {:<18}{}\n", label,
+                        value.is_object() && line.size() > max_line_size ? line.substr(0, max_line_size) + "..." : line);
+  };
+  for (const char* key : {"pipeline", "languages", "playout_delay_ms", "priority", "blur", "glossary", "parameters"})
+    add_line(key, show.value(key, json()));
+  for (const char* side : {"ingest", "playback"}) {
+    for (const auto& [key, url] : show.at(side).items()) add_line(fmt::format("{} {}", side, key), url);
+  }
+  if (!show.at("pending").empty())
+    text += fmt::format("  ! the running broadcast differs in: {}\n", format_field(show, "pending"));
   return text;
 }
 

@@ -11,5 +11,7 @@ std::string format_cluster(const nlohmann::json& cluster);
 std::string format_nodes(const nlohmann::json& body);
 std::string format_channels(const nlohmann::json& body);
 std::string format_channel_detail(const nlohmann::json& channel);
+std::string format_show_detail(const nlohmann::json& show);
+std::string format_shows(const nlohmann::json& body);
 
 }  // namespace tracksplit

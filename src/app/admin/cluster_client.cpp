@@ -39,12 +39,22 @@ Duration get_timeout(const AdminRequest& request) {
 
 Duration get_timeout(const EventQuery& /*query*/) { return status_timeout; }
 
-AdminResult make_result(const AdminReply& reply) {
-  return reply.outcome == AdminOutcome::ok ? AdminResult{.body = {{"message", reply.message}}}
-                                           : make_admin_error(reply.outcome, reply.message);
+Duration get_timeout(const ResourceRequest& request) {
+  const bool is_read = request.method == ResourceMethod::get || request.method == ResourceMethod::list;
+  return request_timeout + (is_read ? 0us : parameter_change_timeout);
 }
 
-AdminResult make_result(const EventPage& page) { return {.body = describe_event_page(page)}; }
+AdminResult decode_result(const Frame* frame, bool is_document) {
+  if (frame != nullptr && frame->type == EventPage::type)
+    return {.body = describe_event_page(decode<EventPage>(frame->body))};
+  if (frame == nullptr || frame->type != AdminReply::type) {
+    return make_admin_error(AdminOutcome::unavailable,
+                            "the coordinator did not answer; the request may have taken effect");
+  }
+  const auto reply = decode<AdminReply>(frame->body);
+  if (reply.outcome != AdminOutcome::ok) return make_admin_error(reply.outcome, reply.message);
+  return {.body = is_document ? json::parse(reply.message) : json{{"message", reply.message}}};
+}
 
 }  // namespace
 
@@ -55,8 +65,6 @@ class ClusterClient::Operation {
   std::vector<std::unique_ptr<StatusQuery>> queries;
   Answers answers;
   size_t answer_count = 0;
-  std::unique_ptr<LinkPool> links;
-  std::optional<AdminResult> result;
 };
 
 AdminResult make_admin_error(AdminOutcome outcome, const std::string& message) {
@@ -172,8 +180,33 @@ void ClusterClient::execute_request(const AdminRequest& request, const Handler& 
   send_request(request, on_result);
 }
 
+void ClusterClient::access_resource(const ResourceRequest& request, const Handler& on_result) {
+  send_request(request, on_result);
+}
+
+void ClusterClient::list_resources(ResourceKind kind, const ListQuery& query, const Handler& on_result) {
+  ResourceRequest request{.kind = kind, .method = ResourceMethod::list, .query = query};
+  if (query.max_count != 0) return send_request(request, on_result);
+  request.query.max_count = max_list_page_size;
+  join_pages(std::move(request), std::make_shared<json>(json::array()), on_result);
+}
+
+void ClusterClient::join_pages(ResourceRequest request, const std::shared_ptr<json>& items,
+                               const Handler& on_result) {
+  send_request(request, [=, this](AdminResult page) mutable {
+    if (page.outcome != AdminOutcome::ok) return on_result(std::move(page));
+    json& page_items = page.body[request.kind == ResourceKind::show ? "shows" : "channels"];
+    std::ranges::move(page_items, std::back_inserter(*items));
+    request.query.cursor = page.body["next_cursor"];
+    if (page.body["has_more"] == true) return join_pages(request, items, on_result);
+    page_items = std::move(*items);
+    on_result(std::move(page));
+  });
+}
+
 template <class Request>
 void ClusterClient::send_request(const Request& request, const Handler& on_result) {
+  if (const auto address = connections_.find_active_address()) return send_request_to(*address, request, on_result);
   query_leader("", on_result, [this, request, on_result](const json& status) {
     send_request_to(status.value("leader_address", ""), request, on_result);
   });
@@ -250,26 +283,19 @@ void ClusterClient::query_leader(const std::string& channel, const Handler& on_r
 template <class Request>
 void ClusterClient::send_request_to(const std::string& address, const Request& request,
                                     const Handler& on_result) {
-  const auto operation = start_operation(get_timeout(request), [on_result](Operation& finished) {
-    on_result(finished.result.value_or(make_admin_error(
-        AdminOutcome::unavailable, "the coordinator did not answer; the request may have taken effect")));
-  });
-  const auto finish = [this, operation](const Link& link) {
-    operation->links->close_link(link.get_id());
-    operation->timer->start_at(runtime_.now());
+  const auto handle_reply = [on_result](const Frame* frame) {
+    AdminResult result;
+    try {
+      result = decode_result(frame, std::is_same_v<Request, ResourceRequest>);
+    } catch (const std::exception& error) {
+      result = make_admin_error(AdminOutcome::unavailable, fmt::format("invalid reply: {}", error.what()));
+    }
+    const bool is_active = result.outcome != AdminOutcome::unavailable;
+    on_result(std::move(result));
+    return is_active;
   };
-  operation->links = std::make_unique<LinkPool>(
-      runtime_, Hello{NodeId{generate_nonzero_random(runtime_)}, Role::coordinator},
-      LinkPool::Handlers{.on_frame =
-                             [=](Link& link, const Frame& frame) {
-                               dispatch_frame<AdminReply, EventPage>(
-                                   frame, [&](const auto& reply) { operation->result = make_result(reply); });
-                               finish(link);
-                             },
-                         .on_up = [request](Link& link) { link.send(request); },
-                         .on_down = [=](Link& link, LinkLoss) { finish(link); }},
-      control_timing);
-  operation->links->dial_peer(NodeId::none, address);
+  connections_.send_call(address,
+                         {[request](Link& link) { link.send(request); }, get_timeout(request), handle_reply});
 }
 
 }  // namespace tracksplit

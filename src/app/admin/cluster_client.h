@@ -4,8 +4,9 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
-#include "base/net/runtime.h"
+#include "app/admin/coordinator_connections.h"
 #include "protocol/peer/control_messages.h"
+#include "protocol/peer/resource_messages.h"
 #include "protocol/stored/cluster_event.h"
 
 namespace tracksplit {
@@ -43,6 +44,10 @@ class ClusterClient {
   void inspect_channel(const std::string& name, const Handler& on_result);
   /// `message`, once the effect is committed.
   void execute_request(const AdminRequest& request, const Handler& on_result);
+  /// The document, once the effect is committed.
+  void access_resource(const ResourceRequest& request, const Handler& on_result);
+  /// With a `max_count` of zero, it joins all pages.
+  void list_resources(ResourceKind kind, const ListQuery& query, const Handler& on_result);
 
  private:
   class Operation;
@@ -64,6 +69,8 @@ class ClusterClient {
   /// `status` is the active coordinator's; `findings` are those of the ingests.
   void inspect_replicas(const std::string& name, nlohmann::json status, std::vector<std::string> findings,
                         const Handler& on_result);
+  /// Appends the pages from the cursor of `request` on to `items`.
+  void join_pages(ResourceRequest request, const std::shared_ptr<nlohmann::json>& items, const Handler& on_result);
   /// Sends `request` to the active coordinator.
   template <class Request>
   void send_request(const Request& request, const Handler& on_result);
@@ -76,6 +83,7 @@ class ClusterClient {
   /// By address, as last reported.
   std::map<std::string, nlohmann::json> coordinator_names_;
   std::list<Operation> operations_;
+  CoordinatorConnections connections_{runtime_};
 };
 
 }  // namespace tracksplit

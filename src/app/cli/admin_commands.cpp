@@ -2,61 +2,14 @@
 
 #include "app/admin/admin_text.h"
 #include "app/admin/channel_creation.h"
-#include "app/admin/cluster_client.h"
-#include "app/cli/address_flags.h"
+#include "app/cli/admin_operation.h"
 #include "app/cli/client_security.h"
 #include "app/cli/commands.h"
-#include "app/cli/standard_output.h"
-#include "app/config/default_addresses.h"
 
 namespace tracksplit {
 namespace {
 
 using nlohmann::json;
-
-struct AdminFlags {
-  std::vector<std::string> coordinators{get_loopback_address(default_ports::coordinator),
-                                        get_loopback_address(default_ports::coordinator + 1),
-                                        get_loopback_address(default_ports::coordinator + 2)};
-  EventLoopOptions loop;
-  bool prints_json = false;
-  std::string name;
-};
-
-using Operation = std::function<void(ClusterClient&, const std::string& name, const ClusterClient::Handler&)>;
-using Formatter = std::string (*)(const json&);
-
-void run_operation(const AdminFlags& flags, const Operation& operation, Formatter format) {
-  EventLoop loop(flags.loop);
-  ClusterClient client(loop, flags.coordinators);
-  AdminResult result;
-  operation(client, flags.name, [&](AdminResult outcome) {
-    result = std::move(outcome);
-    loop.stop();
-  });
-  loop.run();
-  if (flags.prints_json) print_output(result.body.dump(2, ' ', false, json::error_handler_t::replace) + '\n');
-  if (result.outcome != AdminOutcome::ok) {
-    throw std::runtime_error(add_tls_hint(result.body["error"], flags.loop, "--credentials"));
-  }
-  if (!flags.prints_json) print_output(format(result.body));
-}
-
-/// `name_help` describes the positional argument; null if the command has none.
-CLI::App& add_operation(CLI::App& parent, const char* command_name, const char* description,
-                        const char* name_help, Operation operation, Formatter format) {
-  const auto flags = std::make_shared<AdminFlags>();
-  CLI::App& command = *parent.add_subcommand(command_name, description);
-  if (name_help != nullptr) command.add_option("name", flags->name, name_help)->required();
-  add_address_list_option(command, "--coordinators", flags->coordinators, "HOST:PORT of coordinators")
-      ->envname("TRACKSPLIT_COORDINATORS")
-      ->capture_default_str();
-  add_peer_tls_flags(command, flags->loop);
-  command.add_flag("--json", flags->prints_json, "Print JSON");
-  command.callback(
-      [flags, operation = std::move(operation), format] { run_operation(*flags, operation, format); });
-  return command;
-}
 
 Operation make_query(void (ClusterClient::*query)(const ClusterClient::Handler&)) {
   return [query](ClusterClient& client, const std::string&, const auto& on_result) {
@@ -84,18 +37,6 @@ Operation make_revocation_action(AdminAction action) {
   };
 }
 
-std::string format_message(const json& body) { return body["message"].get<std::string>() + '\n'; }
-
-/// Adds a flag that sets the key of the same name in `body`.
-template <class Value>
-CLI::Option* add_creation_option(CLI::App& command, const std::shared_ptr<json>& body,
-                                 const std::string& flag, const char* description) {
-  std::string key = flag.substr(2);
-  std::ranges::replace(key, '-', '_');
-  return command.add_option_function<Value>(
-      flag, [body, key](const Value& value) { (*body)[key] = value; }, description);
-}
-
 void add_create_command(CLI::App& parent) {
   const auto body = std::make_shared<json>();
   CLI::App& command = add_operation(
@@ -105,20 +46,20 @@ void add_create_command(CLI::App& parent) {
         client.execute_request(parse_channel_creation(*body), on_result);
       },
       format_message);
-  add_creation_option<std::string>(
+  add_body_option<std::string>(
       command, body, "--format",
       "synthetic or h264_aac; default: that of --pipeline, else h264_aac with credentials");
-  add_creation_option<std::string>(command, body, "--pipeline", "A pipeline of the cluster configuration");
-  add_creation_option<std::vector<std::string>>(command, body, "--languages", "Output languages")
+  add_body_option<std::string>(command, body, "--pipeline", "A pipeline of the cluster configuration");
+  add_body_option<std::vector<std::string>>(command, body, "--languages", "Output languages")
       ->delimiter(',')
       ->allow_extra_args(false);
-  add_creation_option<double>(command, body, "--frame-rate", "Video frames per second; default 30");
-  add_creation_option<double>(command, body, "--video-kbps",
+  add_body_option<double>(command, body, "--frame-rate", "Video frames per second; default 30");
+  add_body_option<double>(command, body, "--video-kbps",
                               "Reserved, by default 2500; if given, also a limit");
-  add_creation_option<double>(command, body, "--audio-packet-ms", "Default 20");
-  add_creation_option<double>(command, body, "--audio-kbps",
+  add_body_option<double>(command, body, "--audio-packet-ms", "Default 20");
+  add_body_option<double>(command, body, "--audio-kbps",
                               "Reserved, by default 64; if given, also a limit");
-  add_creation_option<double>(command, body, "--playout-delay-ms", "Default 0");
+  add_body_option<double>(command, body, "--playout-delay-ms", "Default 0");
 }
 
 void add_set_command(CLI::App& parent) {
@@ -146,15 +87,23 @@ void add_status_command(CLI::App& app) {
                 make_query(&ClusterClient::get_cluster), format_cluster);
 }
 
+void add_channel_list_command(CLI::App& parent) {
+  const auto query = std::make_shared<ListQuery>(ListQuery{.max_count = 0});
+  CLI::App& command = add_operation(
+      parent, "list", "List the channels", nullptr,
+      [query](ClusterClient& client, const std::string&, const auto& on_result) {
+        *query == ListQuery{.max_count = 0} ? client.list_channels("*", on_result)
+                                            : client.list_resources(ResourceKind::channel, *query, on_result);
+      },
+      format_channels);
+  add_list_flags(command, *query, "Only starting, live, stopping or ended ones");
+  command.add_option("--condition", query->condition, "Only those with this condition, such as fallback");
+}
+
 void add_channel_command(CLI::App& app) {
   CLI::App& channel =
       *app.add_subcommand("channel", "List, inspect, create and stop channels")->require_subcommand(1);
-  add_operation(
-      channel, "list", "List the channels", nullptr,
-      [](ClusterClient& client, const std::string&, const auto& on_result) {
-        client.list_channels("*", on_result);
-      },
-      format_channels);
+  add_channel_list_command(channel);
   add_operation(channel, "inspect", "Show what is wrong with a channel, its leases and its recent moves",
                 "Channel name", &ClusterClient::inspect_channel, format_channel_detail);
   add_create_command(channel);
@@ -198,6 +147,7 @@ void add_revocation_commands(CLI::App& token_command) {
 
 void add_admin_commands(CLI::App& app) {
   add_status_command(app);
+  add_show_command(app);
   add_channel_command(app);
   add_node_command(app);
 }

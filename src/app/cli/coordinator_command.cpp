@@ -130,7 +130,8 @@ void run_coordinator(const CoordinatorFlags& flags) {
                                      .listen_address = flags.admin_listen_address,
                                      .coordinator_addresses = flags.node.coordinators,
                                      .tls = runner.get_tls_files(),
-                                     .check_token = runner.get_node_options().check_token});
+                                     .check_token = runner.get_node_options().check_token,
+                                     .credentials_directory = flags.node.credentials_directory});
   }
   runner.run(coordinator);
 }

@@ -27,6 +27,8 @@ void add_credentials_command(CLI::App& app) {
           "Validity of the certificate")
       ->default_str(std::to_string(request->validity.count()))
       ->check(CLI::Range(1, 3650));
+  command->add_flag("--api-keys", request->has_api_keys,
+                    "Give coordinators keys with which the admin API issues publish and playback tokens");
   command->callback([request] {
     create_credentials(*request);
     std::cout << "Give each node only " << (request->output_directory / "ROLE").string()

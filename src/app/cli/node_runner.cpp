@@ -28,6 +28,20 @@ void require_advertised_host(const NodeOptions& node) {
   }
 }
 
+std::vector<std::string> list_base_urls(const NodeFlags& flags, const EventLoop& loop) {
+  const char* http_scheme = loop.get_options().client_port_tls ? "https" : "http";
+  std::vector<std::string> urls;
+  for (const auto& [flag, scheme] : {std::pair("--rtmp-listen", "rtmp"),
+                                     {"--rtmps-listen", "rtmps"},
+                                     {"--srt-listen", "srt"},
+                                     {"--whip-listen", http_scheme},
+                                     {"--http-listen", http_scheme}}) {
+    if (const auto address = flags.listen_addresses.find(flag); address != flags.listen_addresses.end())
+      urls.push_back(fmt::format("{}://{}", scheme, flags.node.get_advertised_address(address->second)));
+  }
+  return urls;
+}
+
 }  // namespace
 
 std::string validate_identifier(const std::string& value) {
@@ -161,7 +175,8 @@ Directory& NodeRunner::get_directory() {
                            [this] {
                              impl_->is_lost = true;
                              impl_->loop.stop();
-                           }});
+                           },
+                       .base_urls = list_base_urls(impl_->flags, impl_->loop)});
 }
 
 void NodeRunner::run(Service& service) {

@@ -104,9 +104,11 @@ TokenCheck make_token_check(const NodeFlags& flags, const Config& config, Role r
     return nullptr;
   }
   const Credentials credentials(flags.credentials_directory);
+  // A coordinator may issue tokens of any scope.
   const bool has_foreign_keys =
-      (role != Role::coordinator && !credentials.list_key_ids(TokenScope::admin).empty()) ||
-      (role != Role::ingest && !credentials.list_key_ids(TokenScope::publish).empty());
+      role != Role::coordinator &&
+      (!credentials.list_key_ids(TokenScope::admin).empty() ||
+       (role != Role::ingest && !credentials.list_key_ids(TokenScope::publish).empty()));
   if (has_foreign_keys && !flags.node.listen_address.starts_with("127.")) {
     spdlog::warn("--credentials {} has token keys that this role does not need; use the role's subdirectory",
                  flags.credentials_directory);

@@ -1,3 +1,4 @@
+#include "app/admin/admin_permissions.h"
 #include "app/cli/commands.h"
 #include "app/cli/standard_output.h"
 #include "base/security/credentials.h"
@@ -13,6 +14,7 @@ struct TokenFlags {
   std::optional<int64_t> lifetime_s;
   bool has_no_expiry = false;
   PublishGrant grant;
+  AdminGrant admin_grant;
 };
 
 constexpr std::chrono::seconds default_lifetime = 24h;
@@ -43,9 +45,11 @@ void print_token(const TokenFlags& flags) {
     throw CLI::ValidationError("channel", "only a playback token can be valid for all channels");
   if (flags.grant != PublishGrant{} && scope != TokenScope::publish)
     throw CLI::ValidationError("scope", "only a publish token has a grant");
+  if (flags.admin_grant != AdminGrant{} && scope != TokenScope::admin)
+    throw CLI::ValidationError("scope", "only an admin token has --permissions or --prefix");
   const std::optional<TokenSigner::Time> expiry = compute_expiry(flags, scope);
   const TokenSigner signer = Credentials(flags.credentials_directory).load_token_signer(scope, flags.key_id);
-  print_output(signer.issue_token(flags.channel, expiry, flags.grant) + '\n');
+  print_output(signer.issue_token(flags.channel, expiry, flags.grant, flags.admin_grant) + '\n');
 }
 
 void add_grant_flags(CLI::App& command, PublishGrant& grant) {
@@ -61,6 +65,15 @@ void add_grant_flags(CLI::App& command, PublishGrant& grant) {
   command.add_option("--max-audio-kbps", grant.max_kbps.audio, "Replaces security.max_audio_kbps");
   command.add_flag("--unrestricted", grant.is_unrestricted,
                    "The publisher may choose any settings and rates, even a pipeline without blur");
+}
+
+void add_admin_grant_flags(CLI::App& command, AdminGrant& grant) {
+  command.option_defaults()->group("Limits of an admin token");
+  command.add_option("--permissions", grant.permissions, "Only these parts of the admin API")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::IsMember(std::vector<std::string>(permission_names.begin(), permission_names.end())));
+  command.add_option("--prefix", grant.prefix, "Only the shows and channels whose names start with this");
 }
 
 }  // namespace
@@ -83,6 +96,7 @@ void add_token_command(CLI::App& app) {
   command->add_flag("--no-expiry", flags->has_no_expiry, "The token lasts until it or its key is revoked")
       ->excludes("--expires-in-s");
   add_grant_flags(*command, flags->grant);
+  add_admin_grant_flags(*command, flags->admin_grant);
   command->callback([flags, command] {
     if (command->get_subcommands().empty()) print_token(*flags);
   });

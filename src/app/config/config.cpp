@@ -1,5 +1,7 @@
 #include "app/config/config.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "app/config/pipeline_config.h"
@@ -17,7 +19,20 @@ void read_mebibytes(const ConfigTable& table, std::string_view key, uint64_t& si
   if (table.read(key, mebibyte_count, min, max)) size = mebibyte_count * mebibyte;
 }
 
+void read_base_urls(const ConfigTable& table, std::string_view key, std::vector<std::string>& urls,
+                    const std::vector<std::string>& prefixes) {
+  table.read(key, urls);
+  for (std::string& url : urls) {
+    if (url.ends_with('/')) url.pop_back();
+    if (std::ranges::none_of(prefixes, [&](const std::string& prefix) { return url.starts_with(prefix); }))
+      table.reject_key(key, fmt::format("{:?} starts with none of {}", url, fmt::join(prefixes, " ")));
+  }
+}
+
 void read_policy(const ConfigTable& table, ClusterPolicy& policy) {
+  read_base_urls(table, "ingest_urls", policy.ingest_urls,
+                 {"rtmp://", "rtmps://", "srt://", "http://", "https://"});
+  read_base_urls(table, "playback_urls", policy.playback_urls, {"http://", "https://"});
   table.read("retention_s", policy.retention, 1ms);
   table.read("headroom_fraction", policy.headroom.fraction, 0, 0.9);
   table.read("spare_nodes", policy.headroom.spare_node_count, 1, 1000);

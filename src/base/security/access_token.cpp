@@ -153,6 +153,15 @@ PublishGrant read_grant(const json& claims) {
           .is_unrestricted = read_claim<bool>(claims, "unrestricted")};
 }
 
+AdminGrant read_admin_grant(const json& claims) {
+  AdminGrant grant{read_claim<std::vector<std::string>>(claims, "permissions"),
+                   read_claim<std::string>(claims, "prefix")};
+  // An issuer that finds nothing to allow must not allow everything.
+  if (claims.contains("permissions") && grant.permissions.empty())
+    throw std::invalid_argument("has an empty claim \"permissions\"");
+  return grant;
+}
+
 template <class Value>
 void write_claim(jwt::jwt_object& token, const char* name, const Value& value) {
   if (value != Value{}) token.add_claim(name, json(value));
@@ -172,7 +181,7 @@ TokenSigner::TokenSigner(TokenScope scope, std::vector<TokenKey> keys)
 }
 
 std::string TokenSigner::issue_token(std::string_view channel, std::optional<Time> expiry,
-                                     const PublishGrant& grant) const {
+                                     const PublishGrant& grant, const AdminGrant& admin_grant) const {
   uint64_t serial = 0;
   TRACKSPLIT_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&serial), sizeof(serial)) == 1);
   jwt::jwt_object token{jwt::params::algorithm(jwt::algorithm::HS256),
@@ -188,6 +197,8 @@ std::string TokenSigner::issue_token(std::string_view channel, std::optional<Tim
   write_claim(token, "max_video_kbps", grant.max_kbps.video);
   write_claim(token, "max_audio_kbps", grant.max_kbps.audio);
   write_claim(token, "unrestricted", grant.is_unrestricted);
+  write_claim(token, "permissions", admin_grant.permissions);
+  write_claim(token, "prefix", admin_grant.prefix);
   std::string text = token.signature();
   if (const size_t size = fmt::formatted_size("{}?token={}", channel, text);
       scope_ == TokenScope::publish && size > max_srt_stream_id_size) {
@@ -267,6 +278,7 @@ TokenVerdict TokenSigner::evaluate_token(std::string_view channel, std::string_v
                    ignores_expiry ? max_time_s : read_claim(claims, "exp", max_time_s), now_s);
     verdict.is_for_all_channels = subject == any_channel;
     verdict.grant = read_grant(claims);
+    if (scope_ == TokenScope::admin) verdict.admin_grant = read_admin_grant(claims);
     return verdict;
   } catch (const std::invalid_argument& error) {
     return refuse_token(error.what());

@@ -44,7 +44,7 @@ class TokenSigner {
   /// `channel` is empty for the admin scope. Without `expiry` the token lasts as long as the key. Each call
   /// returns another token. Throws std::invalid_argument if an SRT stream id cannot hold a publish token.
   std::string issue_token(std::string_view channel, std::optional<Time> expiry = {},
-                          const PublishGrant& grant = {}) const;
+                          const PublishGrant& grant = {}, const AdminGrant& admin_grant = {}) const;
   TokenVerdict check_token(std::string_view channel, std::string_view token, Time now) const;
   /// For a connection that presented `token` before its expiry, and is still open. Returns what check_token
   /// accepts in its place for a few minutes, with the same verdict: the token itself unless it has expired.

@@ -31,6 +31,10 @@ constexpr std::pair<std::string_view, std::string_view> role_key_ids[] = {
     {"coordinator", "admin"}, {"ingest", "token"}, {"merger", ""}, {"video", ""}, {"audio", ""},
     {"edge", "playback"}};
 
+/// The keys of the admin API, and the role that accepts each.
+constexpr std::pair<std::string_view, std::string_view> api_key_ids[] = {{"ingest", "token-api"},
+                                                                         {"edge", "playback-api"}};
+
 template <class Value>
 using Handle = std::unique_ptr<Value, void (*)(Value*)>;
 
@@ -162,13 +166,11 @@ fs::path get_key_path(const fs::path& directory, std::string_view key_id) {
   return directory / fmt::format("{}.key", key_id);
 }
 
-void create_missing_token_keys(const fs::path& directory) {
-  for (const std::string_view key_id : main_key_ids) {
-    if (fs::exists(get_key_path(directory, key_id))) continue;
-    std::array<uint8_t, 32> key{};
-    require_condition(RAND_priv_bytes(key.data(), key.size()) == 1, "generate a token key");
-    write_new_file(get_key_path(directory, key_id), fmt::format("{:02x}\n", fmt::join(key, "")), 0600);
-  }
+void create_missing_token_key(const fs::path& directory, std::string_view key_id) {
+  if (fs::exists(get_key_path(directory, key_id))) return;
+  std::array<uint8_t, 32> key{};
+  require_condition(RAND_priv_bytes(key.data(), key.size()) == 1, "generate a token key");
+  write_new_file(get_key_path(directory, key_id), fmt::format("{:02x}\n", fmt::join(key, "")), 0600);
 }
 
 }  // namespace
@@ -225,7 +227,11 @@ void create_credentials(const CredentialsRequest& request) {
   const Identity authority = open_authority(request.authority_directory, "ca", "Tracksplit authority");
   const Identity etcd_authority =
       open_authority(request.authority_directory, "etcd-ca", "Tracksplit etcd authority");
-  create_missing_token_keys(request.authority_directory);
+  const auto copy_key = [&](const fs::path& directory, std::string_view key_id) {
+    create_missing_token_key(request.authority_directory, key_id);
+    write_new_file(get_key_path(directory, key_id),
+                   read_file(get_key_path(request.authority_directory, key_id)), 0600);
+  };
   const auto write_tls_files = [&](const TlsFiles& files, std::string_view holder, const Identity& issuer) {
     write_new_file(files.authority, read_file(request.authority_directory / files.authority.filename()),
                    0644);
@@ -241,15 +247,18 @@ void create_credentials(const CredentialsRequest& request) {
                                    std::span<const std::string_view> key_ids) {
     create_private_directory(directory);
     write_tls_files(Credentials(directory).get_tls_files(), holder, authority);
-    for (const std::string_view key_id : key_ids)
-      write_new_file(get_key_path(directory, key_id),
-                     read_file(get_key_path(request.authority_directory, key_id)), 0600);
+    for (const std::string_view key_id : key_ids) copy_key(directory, key_id);
   };
   write_directory(request.output_directory, "operator", main_key_ids);
   for (const auto& [role, key_id] : role_key_ids)
     write_directory(request.output_directory / role, role, std::span(&key_id, key_id.empty() ? 0 : 1));
   write_tls_files(Credentials(request.output_directory / "coordinator").get_etcd_tls_files(), "etcd",
                   etcd_authority);
+  if (!request.has_api_keys) return;
+  for (const auto& [role, key_id] : api_key_ids) {
+    for (const std::string_view holder : {role, {"coordinator"}, {""}})
+      copy_key(request.output_directory / holder, key_id);
+  }
 }
 
 }  // namespace tracksplit

@@ -48,6 +48,8 @@ struct CredentialsRequest {
   /// The host names and IP addresses that the certificate is valid for, besides loopback.
   std::vector<std::string> hosts;
   std::chrono::days validity{825};
+  /// Also gives coordinators keys of their own, with which the admin API issues publish and playback tokens.
+  bool has_api_keys = false;
 };
 
 /// Never replaces a file. Throws std::exception with the cause.

@@ -15,12 +15,14 @@
 #include "roles/coordinator/nodes/node_health.h"
 #include "roles/coordinator/placement/connectivity.h"
 #include "roles/coordinator/placement/evacuation.h"
+#include "roles/coordinator/shows/show_config.h"
 
 namespace tracksplit {
 namespace {
 
 constexpr size_t max_batch_entry_count = 512;
-static_assert(max_batch_entry_count + ClusterMonitor::max_write_count + 1 < max_transaction_write_count);
+static_assert(max_batch_entry_count + ClusterMonitor::max_write_count + IntentStore::max_write_count + 1 <
+              max_transaction_write_count);
 /// One commit advances the time by at most this much. A longer stall of the event loop is an outage.
 constexpr Duration max_commit_gap = control_timing.heartbeat_interval * 7 / 2;
 /// No channel name or credential id is longer.
@@ -83,6 +85,7 @@ ActiveCoordinator::ActiveCoordinator(Runtime& runtime, LinkPool& links, const Cl
       last_commit_observed_time_(runtime.get_observed_time()),
       is_first_leader_(is_first_leader),
       may_need_branch_(std::ranges::count(stored_snapshot.nodes, Role::merger, &NodeEntry::role) != 0) {
+  state_.get_intents() = IntentStore(stored_entries, publisher_.get_signer().get_record_signer());
   if (!is_serving_) base_version_.cluster_id = generate_nonzero_random(runtime);
 }
 
@@ -315,10 +318,16 @@ void ActiveCoordinator::reject_link(Link& link, std::string rejection) {
 
 void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
   const LinkId link_id = link.get_id();
-  if (frame.type == AdminRequest::type)
-    return handle_admin_request(link_id, decode<AdminRequest>(frame.body));
-  if (frame.type == EventQuery::type)
+  if (frame.type == AdminRequest::type) return handle_admin_request(link, decode<AdminRequest>(frame.body));
+  if (frame.type == ResourceRequest::type) {
+    if (const auto send_reply = accept_admin_request(link))
+      resources_.handle_request(decode<ResourceRequest>(frame.body), send_reply);
+    return;
+  }
+  if (frame.type == EventQuery::type) {
+    admin_links_.insert(link_id);
     return link.send(monitor_.get_log().list_events(decode<EventQuery>(frame.body)));
+  }
   if (view_requests_.contains(link_id)) return handle_view_frame(link, frame);
   const auto subscriber = publisher_.get_subscribers().find(link_id);
   if (subscriber == publisher_.get_subscribers().end()) return;
@@ -378,7 +387,7 @@ void ActiveCoordinator::handle_message(LinkId link, NodeId node, const OpenChann
   update_suspicions();
   if (auto refusal = check_quorum_loss(state_, message.lost_incarnation, registry_.is_link_state_known()))
     return send_reply(*refusal);
-  lifecycle_->open_channel(message.request, message.lost_incarnation.id, node, send_reply);
+  lifecycle_->open_channel(apply_show_settings(state_, message.request), message.lost_incarnation.id, node, send_reply);
 }
 
 void ActiveCoordinator::update_suspicions() {
@@ -407,6 +416,7 @@ void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportChannel&
   status.leader = node;
   lifecycle_->handle_report(report);
   parameter_changes_.handle_report(report);
+  resources_.handle_report(report);
   if (state_.get_view().find_channel(report.channel) != nullptr) mover_.handle_report(node, report);
 }
 
@@ -438,11 +448,17 @@ bool ActiveCoordinator::try_send_reply(LinkId link_id, OpenChannelReply& reply) 
   return true;
 }
 
-void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& request) {
-  admin_links_.insert(link);
-  const auto send_reply = [this, link](AdminReply reply) {
-    admin_replies_.emplace_back(link, std::move(reply));
-  };
+ParameterChanges::ReplyHandler ActiveCoordinator::accept_admin_request(Link& link) {
+  admin_links_.insert(link.get_id());
+  if (is_serving_ && !recovery_)
+    return [this, id = link.get_id()](AdminReply reply) { admin_replies_.emplace_back(id, std::move(reply)); };
+  link.send(AdminReply{AdminOutcome::unavailable, "the directory is being restored"});
+  return nullptr;
+}
+
+void ActiveCoordinator::handle_admin_request(Link& link, const AdminRequest& request) {
+  const auto send_reply = accept_admin_request(link);
+  if (!send_reply || resources_.handle_channel_command(request, send_reply)) return;
   const auto record_edit = [&](const AccessBlock& block) {
     if (is_store_verified()) return;
     if (edit_epoch_ == 0) edit_epoch_ = generate_nonzero_random(runtime_);
@@ -458,8 +474,6 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
     if (reply.outcome == AdminOutcome::ok || block.name.size() <= max_block_name_size) record_edit(block);
     send_reply(std::move(reply));
   };
-  if (!is_serving_ || recovery_)
-    return links_.find(link)->send(AdminReply{AdminOutcome::unavailable, "the directory is being restored"});
   switch (request.action) {
     case AdminAction::create_channel:
       return create_channel(request, send_reply);
@@ -482,7 +496,7 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
       return send_reply(check_credential(state_, {.token_id = request.name, .key_id = request.key_id}));
     case AdminAction::drain_node:
     case AdminAction::remove_node:
-      if (auto reply = change_node(link, request)) send_reply(std::move(*reply));
+      if (auto reply = change_node(link.get_id(), request)) send_reply(std::move(*reply));
       return;
   }
   send_reply({AdminOutcome::invalid_request, fmt::format("unknown action={}", to_integer(request.action))});
@@ -564,6 +578,10 @@ std::vector<StoreWrite> ActiveCoordinator::complete_writes(std::vector<StoreWrit
   const VerificationRecord verification{required_key_id_, {empty_mergers_.begin(), empty_mergers_.end()}};
   if (std::exchange(stored_verification_, verification) != verification)
     writes.push_back(encode_verification_record(verification));
+  state_.get_intents().take_writes(writes);
+  // A reply may confirm a record that has to wait for the next transaction.
+  if (state_.get_intents().has_changes() && admin_replies_.empty())
+    admin_replies_.swap(committing_admin_replies_);
   committing_refusals_ = std::exchange(refusals_, {});
   return monitor_.add_writes(std::move(writes));
 }
@@ -616,6 +634,7 @@ void ActiveCoordinator::advance_time() {
   monitor_.check_cluster();
   lifecycle_->check_timeouts(!registry_.is_in_grace_period());
   parameter_changes_.check_timeouts();
+  resources_.check_timeouts();
   mover_.plan_moves(monitor_.get_channels().compute_late_share(), !registry_.is_in_grace_period());
   free_disk_space();
 }

@@ -12,6 +12,7 @@
 #include "roles/coordinator/monitoring/cluster_monitor.h"
 #include "roles/coordinator/nodes/node_registry.h"
 #include "roles/coordinator/placement/replica_mover.h"
+#include "roles/coordinator/resource_service.h"
 
 namespace tracksplit {
 
@@ -42,7 +43,9 @@ class ActiveCoordinator {
                           get_committed_view().get_version().number < base_version_.number);
   }
   /// An admin reply that changes nothing needs a commit too, which proves that this coordinator still leads.
-  bool needs_commit() const { return has_changes() || (!recovery_ && !admin_replies_.empty()); }
+  bool needs_commit() const {
+    return has_changes() || state_.get_intents().has_changes() || (!recovery_ && !admin_replies_.empty());
+  }
   std::vector<StoreWrite> take_writes();
   void handle_commit();
 
@@ -88,7 +91,9 @@ class ActiveCoordinator {
   /// Returns false, and sends nothing, while the channel of `reply` is not committed as live, with its latest
   /// reservation.
   bool try_send_reply(LinkId link, OpenChannelReply& reply);
-  void handle_admin_request(LinkId link, const AdminRequest& request);
+  /// Answers with `unavailable`, and returns null, while the directory is being restored.
+  ParameterChanges::ReplyHandler accept_admin_request(Link& link);
+  void handle_admin_request(Link& link, const AdminRequest& request);
   void create_channel(AdminRequest request, const std::function<void(AdminReply)>& on_reply);
   /// Returns nothing if the reply waits in `drain_requests_`.
   std::optional<AdminReply> change_node(LinkId admin_link, const AdminRequest& request);
@@ -106,6 +111,7 @@ class ActiveCoordinator {
   NodeRegistry registry_;
   std::optional<ChannelLifecycle> lifecycle_;
   ParameterChanges parameter_changes_{state_};
+  ResourceService resources_{state_, monitor_, parameter_changes_};
   ReplicaMover mover_;
   DiskSpaceShedder disk_space_shedder_{state_};
   MissingConfigs missing_configs_{state_};

@@ -10,6 +10,9 @@ struct ClusterPolicy {
   std::vector<PipelineConfig> pipelines{make_synthetic_pipeline()};
   /// Only with credentials: the pipeline for publish tokens that name none, or empty if they get none.
   std::optional<std::string> publish_pipeline;
+  /// The base URLs of shows, such as those of a load balancer or a CDN. Empty selects those of a node.
+  std::vector<std::string> ingest_urls;
+  std::vector<std::string> playback_urls;
   Duration retention = 60s;
   HeadroomPolicy headroom;
   /// What both pools together may reserve, if their processors share cores.

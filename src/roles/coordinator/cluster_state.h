@@ -6,6 +6,7 @@
 #include "protocol/peer/activity_messages.h"
 #include "protocol/stored/cluster_event.h"
 #include "roles/coordinator/cluster_policy.h"
+#include "roles/coordinator/metadata/intent_store.h"
 #include "roles/coordinator/nodes/load_signal.h"
 #include "roles/coordinator/nodes/stutter_history.h"
 
@@ -111,6 +112,8 @@ class ClusterState {
 
   const ClusterPolicy& get_policy() const { return policy_; }
   const DirectoryView& get_view() const { return view_; }
+  IntentStore& get_intents() { return intents_; }
+  const IntentStore& get_intents() const { return intents_; }
   const PoolUsage& get_pool_usage(Source pool) const { return pools_[pool]; }
   /// The node or channel must be in the view.
   NodeStatus& get_status(NodeId node) { return node_statuses_.at(node); }
@@ -202,6 +205,7 @@ class ClusterState {
   ClusterPolicy policy_;
   Instant now_;
   DirectoryView view_;
+  IntentStore intents_;
   ChannelId next_channel_id_;
   ChannelId taken_next_channel_id_;
   uint16_t cluster_version_;

@@ -19,6 +19,10 @@ constexpr size_t max_request_count = 8;
 /// Further starts go straight to admission, which refuses what it cannot queue.
 constexpr size_t max_queued_start_count = 20'000;
 
+bool is_operator_command(const Frame& frame) {
+  return frame.type == AdminRequest::type || frame.type == ResourceRequest::type;
+}
+
 }  // namespace
 
 class Coordinator::Impl {
@@ -151,7 +155,7 @@ class Coordinator::Impl {
         registrations_[link.get_id()] = std::move(registration);
         schedule_requests({});
       }
-    } else if (frame.type == AdminRequest::type && !link.get_permissions().allows_operator_commands()) {
+    } else if (is_operator_command(frame) && !link.get_permissions().allows_operator_commands()) {
       link.send(AdminReply{AdminOutcome::invalid_request,
                            "this command needs the operator's credentials, not a node's"});
     } else if (active_ && frame.type == OpenChannel::type && starts_.size() < max_queued_start_count &&
@@ -160,7 +164,7 @@ class Coordinator::Impl {
       schedule_requests({});
     } else if (active_) {
       active_->handle_frame(link, frame);
-    } else if (frame.type == AdminRequest::type || frame.type == EventQuery::type) {
+    } else if (is_operator_command(frame) || frame.type == EventQuery::type) {
       link.send(AdminReply{AdminOutcome::unavailable, "this coordinator is not the active one"});
     }
     commit_changes();

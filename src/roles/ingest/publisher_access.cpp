@@ -49,6 +49,9 @@ std::optional<Error> PublisherAccess::check_blocks(const std::string& channel_na
 
 std::optional<Error> PublisherAccess::check_settings(const ChannelRequest& request,
                                                      ChannelConfig live_config) const {
+  // A show overrides what a publisher asks for, but never shortens the delay of a grant.
+  if (live_config.show_version != 0 && request.playout_delay <= live_config.request.playout_delay)
+    return std::nullopt;
   if (was_view_incomplete_ && get_operator_settings(live_config) != OperatorSettings{})
     return Error{.code = ErrorCode::unavailable,
                  .message = "this ingest has only now received the channel's settings"};

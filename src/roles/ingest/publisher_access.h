@@ -28,10 +28,13 @@ class PublisherAccess {
   std::optional<Error> check_blocks(const std::string& channel_name) const;
   /// Refuses unless the live channel has the settings of `request`.
   std::optional<Error> check_settings(const ChannelRequest& request, ChannelConfig live_config) const;
+  void apply_show(const ChannelConfig& live_config) {
+    is_delay_enforced_ |= live_config.show_version != 0 && live_config.request.playout_delay > 0us;
+  }
   /// Refuses declared or measured rates that the token does not allow.
   std::optional<Error> check_rates(const PerSource<SourceRate>& rates) const;
   const PerSource<uint32_t>& get_max_kbps() const { return max_kbps_; }
-  /// The grant or `channel create` has set a playout delay.
+  /// The grant, a show or `channel create` has set a playout delay.
   bool is_delay_enforced() const { return is_delay_enforced_; }
 
  private:

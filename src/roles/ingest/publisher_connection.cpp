@@ -155,6 +155,7 @@ void PublisherConnection::attach_channel(ChannelId channel) {
   const ChannelEntry* entry = context_.directory.find_channel(channel);
   conflict_.reset();
   if (entry != nullptr && entry->config) {
+    access_.apply_show(*entry->config);
     conflict_ = validate_takeover(request_, entry->config->request);
     if (!conflict_) conflict_ = access_.check_settings(request_.channel, *entry->config);
     if (conflict_ && (is_resuming() || conflict_->code != ErrorCode::invalid_request))

@@ -7,6 +7,7 @@
 #include "roles/coordinator/admission/reservation_change.h"
 #include "roles/coordinator/channels/parameter_changes.h"
 #include "roles/coordinator/pipelines/request_expansion.h"
+#include "roles/coordinator/shows/show_config.h"
 
 namespace tracksplit {
 namespace {
@@ -52,6 +53,7 @@ IncarnationConfig make_incarnation_config(const ClusterState& state, ChannelRequ
     config.defaults = defaults;
   config.operator_kbps = inherited.reserved_kbps;
   config.operator_max_kbps = inherited.max_kbps;
+  apply_show_parameters(state, config, stored);
   return {choose_lanes(config, compute_pool_capacity(state, Source::video), {}), config};
 }
 

@@ -16,6 +16,7 @@
 #include "roles/coordinator/channels/timeline_handover.h"
 #include "roles/coordinator/placement/connectivity.h"
 #include "roles/coordinator/placement/placement.h"
+#include "roles/coordinator/shows/show_config.h"
 
 namespace tracksplit {
 namespace {
@@ -138,6 +139,8 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
   const ChannelEntry& channel = *state_.get_view().find_channel(report.channel);
   const std::string name = channel.name;
   if (channel.state != ChannelState::starting) {
+    if (report.timeline_limit && !channel.timeline_limit)
+      state_.record_event(make_channel_event(event_types::stream_live, channel, "has its first frame"));
     if (report.timeline_limit) extend_timeline(state_, channel, report);
     if (report.is_ended && channel.state != ChannelState::ended) {
       if (!report.end_reason.empty() && channel.shed_reason.empty())
@@ -393,6 +396,7 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
     state_.reserve_salvage_incarnation(latest->id);
   const ChannelId id = state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
   ChannelEntry channel = *state_.get_view().find_channel(id);
+  channel.priority = get_show_priority(state_, channel.name);
   if (follows_interruption) channel.priority = predecessor->priority;
   for (const auto& [node_id, node] : state_.get_view().get_nodes()) {
     if (node_id == start.ingest || is_processor(node.role)) state_.count_start(node_id);

@@ -2,65 +2,36 @@
 
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
-#include "adapters/stage/media_stage_configs.h"
 #include "base/core/parameter_change.h"
+#include "roles/coordinator/channels/stage_parameters.h"
 
 namespace tracksplit {
-namespace {
-
-/// The directory holds them once for each track.
-constexpr size_t max_parameters_size = 4096;
-
-void check_size(const std::string& parameters) {
-  if (parameters.size() > max_parameters_size) {
-    throw std::invalid_argument(fmt::format("the parameters have size={}, above max_size={}",
-                                            parameters.size(), max_parameters_size));
-  }
-}
-
-/// Throws std::invalid_argument.
-std::string apply_patch(const std::string& parameters, const std::string& patch_text) {
-  check_size(patch_text);
-  const auto patch = nlohmann::json::parse(patch_text, nullptr, false);
-  if (!patch.is_object()) throw std::invalid_argument("the parameters are not a JSON object in UTF-8");
-  auto patched = nlohmann::json::parse(parameters.empty() ? "{}" : parameters);
-  patched.merge_patch(patch);
-  std::string text = patched.dump();
-  check_size(text);
-  return text;
-}
-
-std::vector<TrackIndex> find_stage_tracks(const ChannelConfig& config, const std::string& stage) {
-  std::vector<TrackIndex> tracks;
-  for (size_t index = 0; index < config.tracks.size(); ++index) {
-    const TrackConfig& track = config.tracks[index];
-    const std::string name = track.get_name_without_lane();
-    if (name.substr(0, name.find('.')) == stage && track.stage.kind != untranslated_stage_kind)
-      tracks.push_back(static_cast<TrackIndex>(index));
-  }
-  // A synthetic stage in lanes leaves its name to a renderer, which has parameters of its own.
-  if (!tracks.empty() && config.tracks[tracks.back()].lane) std::erase(tracks, video_track);
-  return tracks;
-}
-
-}  // namespace
 
 void ParameterChanges::start_change(const AdminRequest& request, ReplyHandler on_reply) {
-  const ChannelEntry* entry = state_.get_view().find_channel_by_name(request.name);
+  const auto apply_patch = [&](const StageConfig& stage) {
+    nlohmann::json parameters = parse_stage_parameters(stage);
+    parameters.merge_patch(parse_json_object("the parameters", request.parameters));
+    return parameters.dump();
+  };
+  start_change(request.name, request.stage, apply_patch, std::move(on_reply));
+}
+
+void ParameterChanges::start_change(const std::string& name, const std::string& stage,
+                                    const std::function<std::string(const StageConfig&)>& get_parameters,
+                                    ReplyHandler on_reply) {
+  const ChannelEntry* entry = state_.get_view().find_channel_by_name(name);
   if (entry == nullptr || entry->state != ChannelState::live || !entry->config)
-    return on_reply({AdminOutcome::not_found, fmt::format("no live channel is named {:?}", request.name)});
+    return on_reply({AdminOutcome::not_found, fmt::format("no live channel is named {:?}", name)});
   ChannelConfig config = *entry->config;
   ParameterChange& change = config.parameter_change;
   if (change.is_pending() || pending_changes_.contains(entry->id))
     return on_reply({AdminOutcome::conflict, "another change of this channel's parameters is in progress"});
-  change.tracks = find_stage_tracks(config, request.stage);
+  change.tracks = find_stage_tracks(config, stage);
   if (change.tracks.empty())
-    return on_reply({AdminOutcome::not_found, fmt::format("the channel has no stage {:?}", request.stage)});
+    return on_reply({AdminOutcome::not_found, fmt::format("the channel has no stage {:?}", stage)});
   try {
-    change.parameters =
-        apply_patch(config.tracks[change.tracks.front()].stage.parameters, request.parameters);
+    change.parameters = get_parameters(config.tracks[change.tracks.front()].stage);
+    check_parameters_size(config, change);
   } catch (const std::invalid_argument& error) {
     return on_reply({AdminOutcome::invalid_request, error.what()});
   }

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/core/output_delay.h"
+#include "roles/coordinator/pipelines/pipeline_validation.h"
 
 namespace tracksplit {
 namespace {
@@ -21,15 +22,18 @@ json list_node_names(const ClusterState& state, const std::vector<NodeId>& ids) 
   return names;
 }
 
-/// Returns the incarnation that stands for each name: the live one, or else the latest.
-std::map<std::string_view, const ChannelEntry*> select_current_incarnations(const ClusterState& state) {
-  std::map<std::string_view, const ChannelEntry*> channels;
-  for (const auto& [id, channel] : state.get_view().get_channels()) {
-    const ChannelEntry*& current = channels[channel.name];
-    if (current == nullptr || current->state != ChannelState::live || channel.state == ChannelState::live)
-      current = &channel;
+constexpr std::array<std::string_view, 7> other_condition_names{"healthy",  "unknown", "starting", "playing_out",
+                                                                "stopping", "stopped", "ended"};
+
+/// Returns the incarnation that stands for a name: the live one, or else the latest.
+const ChannelEntry& select_current_incarnation(const ClusterState& state, const std::set<ChannelId>& ids) {
+  const ChannelEntry* current = nullptr;
+  for (const ChannelId id : ids) {
+    const ChannelEntry* channel = state.get_view().find_channel(id);
+    if (current == nullptr || current->state != ChannelState::live || channel->state == ChannelState::live)
+      current = channel;
   }
-  return channels;
+  return *current;
 }
 
 std::vector<const char*> list_problem_names(const ChannelMonitor& monitor, const ChannelEntry& channel) {
@@ -97,6 +101,14 @@ json describe_channel(const ClusterState& state, const ChannelMonitor& monitor, 
   return description;
 }
 
+json describe_incarnation(const ClusterState& state, const ChannelMonitor& monitor, ChannelId id) {
+  const ChannelEntry& channel = *state.get_view().find_channel(id);
+  json description = describe_channel(state, monitor, channel);
+  description["is_current"] =
+      &select_current_incarnation(state, state.get_view().get_incarnations().at(channel.name)) == &channel;
+  return description;
+}
+
 void add_channel_gauges(StatusDocument& status, const ClusterState& state, const ChannelMonitor& monitor) {
   std::array<size_t, channel_state_names.size()> state_counts{};
   std::array<size_t, channel_problem_names.size()> problem_counts{};
@@ -123,10 +135,11 @@ void add_name_lists(json& details, const ClusterState& state, const ChannelMonit
   json& by_condition = details["channels_by_condition"] = json::object();
   json& by_problem = details["channels_by_problem"];
   for (const char* problem : channel_problem_names) by_problem[problem] = json::array();
-  const auto channels = select_current_incarnations(state);
-  for (const auto& [name, channel] : channels) {
-    by_condition[monitor.get_condition(*channel)].push_back(name);
-    for (const char* problem : list_problem_names(monitor, *channel)) by_problem[problem].push_back(name);
+  const auto& channels = state.get_view().get_incarnations();
+  for (const auto& [name, ids] : channels) {
+    const ChannelEntry& channel = select_current_incarnation(state, ids);
+    by_condition[monitor.get_condition(channel)].push_back(name);
+    for (const char* problem : list_problem_names(monitor, channel)) by_problem[problem].push_back(name);
   }
   // A stop outlasts the channel's entry.
   for (const AccessBlock& block : state.get_view().get_blocks()) {
@@ -144,11 +157,9 @@ void add_channel_summary(StatusDocument& status, const ClusterState& state, cons
   json& descriptions = status.details["channels"] = json::array();
   if (selector == "!") return add_name_lists(status.details, state, monitor);
   const std::set<std::string> names = absl::StrSplit(selector, ',');
-  const auto current_incarnations = select_current_incarnations(state);
   for (const auto& [id, channel] : state.get_view().get_channels()) {
-    if (selector != "*" && !names.contains(channel.name)) continue;
-    descriptions.emplace_back(describe_channel(state, monitor, channel))["is_current"] =
-        current_incarnations.at(channel.name) == &channel;
+    if (selector == "*" || names.contains(channel.name))
+      descriptions.push_back(describe_incarnation(state, monitor, id));
   }
   if (selector != "*") return;
   status.details["stopped_channels"] = status.details["revoked_ids"] = json::array();
@@ -156,6 +167,30 @@ void add_channel_summary(StatusDocument& status, const ClusterState& state, cons
     if (block.kind == BlockKind::channel) status.details["stopped_channels"].push_back(block.name);
     if (block.kind == BlockKind::credential) status.details["revoked_ids"].push_back(block.name);
   }
+}
+
+json list_channels(const ClusterState& state, const ChannelMonitor& monitor, const ListQuery& query) {
+  require_condition(query.state.empty() || std::ranges::count(channel_state_names, query.state) != 0,
+                    "state={:?} is not one of {}", query.state, fmt::join(channel_state_names, ", "));
+  require_condition(query.condition.empty() || std::ranges::count(channel_problem_names, query.condition) != 0 ||
+                        std::ranges::count(other_condition_names, query.condition) != 0,
+                    "condition={:?} is not one of {}, {}", query.condition,
+                    fmt::join(channel_problem_names, ", "), fmt::join(other_condition_names, ", "));
+  const auto& names = state.get_view().get_incarnations();
+  const auto has_prefix = [&](auto item) { return item != names.end() && item->first.starts_with(query.prefix); };
+  auto item = query.cursor < query.prefix ? names.lower_bound(query.prefix) : names.upper_bound(query.cursor);
+  json channels = json::array();
+  const std::string* cursor = &query.cursor;
+  for (; has_prefix(item) && channels.size() < query.max_count; ++item) {
+    cursor = &item->first;
+    for (const ChannelId id : item->second) {
+      const ChannelEntry& channel = *state.get_view().find_channel(id);
+      if ((query.state.empty() || query.state == channel_state_names.at(to_integer(channel.state))) &&
+          (query.condition.empty() || query.condition == monitor.get_condition(channel)))
+        channels.push_back(describe_incarnation(state, monitor, id));
+    }
+  }
+  return {{"channels", std::move(channels)}, {"next_cursor", *cursor}, {"has_more", has_prefix(item)}};
 }
 
 }  // namespace tracksplit

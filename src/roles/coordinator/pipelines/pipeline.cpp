@@ -5,6 +5,11 @@
 
 namespace tracksplit {
 
+const PipelineConfig* find_pipeline(const std::vector<PipelineConfig>& pipelines, const std::string& name) {
+  const auto found = std::ranges::find(pipelines, name, &PipelineConfig::name);
+  return found == pipelines.end() ? nullptr : &*found;
+}
+
 const PipelineStage* find_stage(const PipelineConfig& pipeline, const std::string& name) {
   const auto found = std::ranges::find(pipeline.stages, name, &PipelineStage::name);
   return found == pipeline.stages.end() ? nullptr : &*found;

@@ -52,6 +52,7 @@ struct PipelineConfig {
   std::string source_language;
 };
 
+const PipelineConfig* find_pipeline(const std::vector<PipelineConfig>& pipelines, const std::string& name);
 /// Returns null if `pipeline` has no stage of that name.
 const PipelineStage* find_stage(const PipelineConfig& pipeline, const std::string& name);
 /// Whether `stage` is a video stage whose results another one reads.

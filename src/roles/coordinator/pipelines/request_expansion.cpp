@@ -3,6 +3,7 @@
 #include "adapters/stage/media_stage_configs.h"
 #include "roles/coordinator/admission/lanes.h"
 #include "roles/coordinator/admission/video_cost.h"
+#include "roles/coordinator/channels/stage_parameters.h"
 #include "roles/coordinator/pipelines/pipeline_validation.h"
 
 #include "base/core/output_delay.h"
@@ -14,8 +15,6 @@ namespace {
 
 constexpr size_t max_channel_name_size = 128;
 constexpr Duration max_playout_delay = 30s;
-/// A channel's entry is one value in etcd. Even with the most lanes, it then fits into one request.
-constexpr size_t max_channel_parameters_size = size_t{256} << 10;
 
 void validate_rates(const ChannelRequest& request) {
   if (const auto cause = describe_invalid_rates(request.rates)) throw std::invalid_argument(*cause);
@@ -201,11 +200,7 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
   }
   add_video_tracks(config, pipeline);
   propagate_privacy(config.tracks);
-  size_t parameters_size = 0;
-  for (const TrackConfig& track : config.tracks) parameters_size += track.stage.parameters.size();
-  require_condition(parameters_size <= max_channel_parameters_size,
-                    "the stage parameters of all tracks have size={}, above max_size={}", parameters_size,
-                    max_channel_parameters_size);
+  check_parameters_size(config);
   // Viewers read a bundle only after their output's delay.
   config.retention = retention + compute_max_viewer_delay(config);
   for (OutputConfig& output : config.outputs)

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+
+#include "protocol/peer/resource_messages.h"
+#include "roles/coordinator/channels/parameter_changes.h"
+#include "roles/coordinator/monitoring/cluster_monitor.h"
+
+namespace tracksplit {
+
+class ShowUpdater;
+
+/// Answers the operator's requests about shows and lists. No reply is committed yet.
+class ResourceService {
+ public:
+  using ReplyHandler = ParameterChanges::ReplyHandler;
+
+  ResourceService(ClusterState& state, const ClusterMonitor& monitor, ParameterChanges& parameter_changes);
+  ~ResourceService();
+
+  void handle_request(const ResourceRequest& request, const ReplyHandler& on_reply);
+  /// A show owns the settings of its name, so the commands that change those edit the show. Returns false,
+  /// and does nothing, for any other request.
+  bool handle_channel_command(const AdminRequest& request, const ReplyHandler& on_reply);
+  void handle_report(const ChannelReport& report);
+  void check_timeouts();
+
+ private:
+  /// Throws std::invalid_argument.
+  void handle_show_request(const ResourceRequest& request, const ReplyHandler& on_reply);
+  AdminReply get_show(const std::string& name) const;
+
+  ClusterState& state_;
+  const ClusterMonitor& monitor_;
+  std::unique_ptr<ShowUpdater> shows_;
+};
+
+}  // namespace tracksplit
