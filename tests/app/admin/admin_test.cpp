@@ -1,10 +1,13 @@
 // The admin API, the operator's commands and the metrics, on a cluster of real processes.
 
+#include <fmt/format.h>
+
 #include <regex>
 
 #include "adapters/status/duration_histogram.h"
 #include "app/admin/metrics_server.h"
 #include "base/process/child_process.h"
+#include "base/security/credentials.h"
 #include "cluster/command.h"
 
 namespace tracksplit {
@@ -202,6 +205,7 @@ TEST_F(AdminTest, CommandsAndApiExplainAFallback) {
   ASSERT_TRUE(wait_for_command({"channel", "inspect", "news"}, cause));
   EXPECT_TRUE(wait_for_command({"status"}, "! in fallback: news"));
 
+  ASSERT_EQ(call_api("PUT", "/v1/shows/news", R"({"pipeline": "synthetic"})").status, 200);
   const json document = call_api("GET", "/openapi.json").parse();
   for (const auto& [pattern, operations] : document["paths"].items()) {
     if (!operations.contains("get")) continue;
@@ -237,6 +241,71 @@ TEST_F(AdminTest, CredentialsMakeTheAdminTokenRequired) {
   ASSERT_TRUE(std::regex_search(metrics, expiry,
                                 std::regex(R"(tracksplit_certificate_expiry_timestamp_seconds\{.*\} (.*))")));
   EXPECT_NEAR((std::stod(expiry[1]) - static_cast<double>(std::time(nullptr))) / 86400, 825, 1);
+}
+
+TEST_F(AdminTest, AShowDecidesItsBroadcastsAndNamesTheirUrls) {
+  start_cluster();
+  ASSERT_TRUE(wait_for_command({"show", "put", "news", "--pipeline", "synthetic", "--languages", "it"},
+                               fmt::format("rtmp://{}/live/news", get_address("ingest-0", "--rtmp-listen"))));
+  EXPECT_EQ(call_api("GET", "/v1/shows/news").parse()["playback"]["hls"],
+            fmt::format("http://{}/live/news/index.m3u8", get_address("edge-0", "--http-listen")));
+  const Command publisher = start_publisher();
+  ASSERT_TRUE(wait_for_command({"show", "list", "--state", "live"}, "news"));
+  EXPECT_EQ(call_api("GET", "/v1/channels?state=live").parse()["channels"].at(0)["languages"], json{"it"});
+  EXPECT_THAT(call_api("GET", "/v1/events").body, HasSubstr("stream.live"));
+  EXPECT_TRUE(wait_for_command({"show", "set", "news", "--parameters", R"({"video": {"jitter_us": 7}})"},
+                               R"({"video":{"jitter_us":7}})"));
+  EXPECT_TRUE(wait_for_command({"show", "put", "shop", "--blur", "off", "--glossary", "Sol,Mar"}, "Sol,Mar"));
+  EXPECT_EQ(call_api("GET", "/v1/shows?limit=1").parse()["has_more"], true);
+  EXPECT_EQ(call_api("GET", "/v1/shows?colour=red").status, 400);
+  EXPECT_EQ(call_api("GET", "/v1/nodes?role=merger&limit=2").parse()["nodes"].size(), 2);
+  EXPECT_TRUE(wait_for_command({"show", "delete", "shop"}, "is deleted"));
+  EXPECT_EQ(call_api("GET", "/v1/shows/shop").status, 404);
+}
+
+TEST_F(AdminTest, AScopedTokenManagesOnlyItsShowsAndIssuesTheirTokens) {
+  const TemporaryDirectory directory;
+  const std::string credentials = directory.get_path() / "node";
+  expect_success({"credentials", "--authority", directory.get_path() / "authority", "--output", credentials});
+  start_cluster(credentials);
+  const std::string token = expect_success(
+      {"token", "admin", "--permissions", "shows,tokens", "--prefix", "shop-", "--credentials", credentials});
+  const auto call_with_token = [&](const std::string& method, const std::string& path, const std::string& body) {
+    Response response;
+    wait_until([&] {
+      response = fetch_url(url_ + path, {"--request", method, "--data-raw", body, "--cacert", credentials + "/ca.crt",
+                                         "--header", "Authorization: Bearer " + token.substr(0, token.find('\n'))});
+      return response.status != 503;
+    });
+    return response;
+  };
+  ASSERT_TRUE(wait_for_command({"show", "put", "news", "--credentials", credentials}, "is idle"));
+  const std::tuple<const char*, const char*, const char*, int> cases[] = {
+      {"PUT", "/v1/shows/shop-1", "{}", 200},
+      {"PUT", "/v1/shows/news", "{}", 403},
+      {"GET", "/v1/shows?prefix=news", "", 403},
+      {"DELETE", "/v1/channels/shop-1", "", 403},
+      {"GET", "/v1/events", "", 403},
+      {"POST", "/v1/revocations/admin", "", 403},
+      {"POST", "/v1/tokens", R"({"scope": "publish", "channel": "news"})", 403},
+      {"POST", "/v1/tokens", R"({"scope": "playback", "channel": "*"})", 403},
+      {"POST", "/v1/tokens", R"({"scope": "admin", "channel": "shop-1"})", 400},
+      {"POST", "/v1/tokens", R"({"scope": "publish", "channel": "shop-1", "unrestricted": true})", 400}};
+  for (const auto& [method, path, body, status] : cases)
+    EXPECT_EQ(call_with_token(method, path, body).status, status) << method << ' ' << path << ' ' << body;
+  EXPECT_THAT(call_with_token("GET", "/v1/shows", "").body,
+              testing::AllOf(HasSubstr("shop-1"), Not(HasSubstr("news"))));
+
+  for (const auto& [name, scope, role] :
+       {std::tuple("publish", TokenScope::publish, "ingest"), {"playback", TokenScope::playback, "edge"}}) {
+    const json issued =
+        call_with_token("POST", "/v1/tokens", json{{"scope", name}, {"channel", "shop-1"}}.dump()).parse();
+    const TokenVerdict verdict = Credentials(credentials + '/' + role)
+                                     .load_token_signer(scope)
+                                     .check_token("shop-1", issued.at("token").get<std::string>(), {});
+    EXPECT_EQ(verdict.refusal, std::nullopt);
+    EXPECT_EQ(verdict.token_id, issued.at("id"));
+  }
 }
 
 TEST_F(AdminTest, EveryNodeServesHealthAndTheAlertRulesNameRealMetrics) {

@@ -289,5 +289,19 @@ TEST_F(PublisherAccessTest, GrantContinuesASyntheticChannelWithoutStoredDefaults
   EXPECT_THAT(check_settings(channel), HasSubstr("pipeline=synthetic cannot be applied"));
 }
 
+TEST_F(PublisherAccessTest, AShowOverridesTheTokenButNeverShortensItsDelay) {
+  ASSERT_EQ(authorize_request(), "");
+  ChannelConfig show = expand_channel();
+  set_requested_settings(show.request, {"studio", {"it"}, 2s});
+  show.show_version = 1;
+  EXPECT_EQ(check_settings(show), "");
+  access.apply_show(show);
+  EXPECT_TRUE(access.is_delay_enforced());
+
+  reset_request();
+  ASSERT_EQ(authorize_request(TokenVerdict{.grant = {{"studio", {"it"}, 5s}}}), "");
+  EXPECT_THAT(check_settings(show), HasSubstr("playout_delay_ms=5000 cannot be applied"));
+}
+
 }  // namespace
 }  // namespace tracksplit

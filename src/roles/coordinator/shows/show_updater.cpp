@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t max_waiting_edit_count = 16;
 constexpr size_t max_show_size = size_t{192} << 10;
+/// A ChannelConfig::show_version that no show has.
+constexpr uint64_t unsettled_show_version = 1;
 constexpr Duration min_retry_delay = 1s;
 constexpr Duration max_retry_delay = 60s;
 
@@ -129,6 +131,12 @@ bool ShowUpdater::start_next_change(const ChannelEntry& channel, const Show& sho
   if (channel.config->parameter_change.is_pending()) return true;
   std::optional<StageChange> change = find_next_change(state_, show, *channel.config);
   if (!change) return false;
+  // If this coordinator fails before it stores the edit, the next one reverts the change.
+  if (phase == Phase::trying_edit && channel.config->show_version > unsettled_show_version) {
+    ChannelEntry unsettled = channel;
+    unsettled.config->show_version = unsettled_show_version;
+    state_.put_channel(std::move(unsettled));
+  }
   update.phase = phase;
   update.changed_channel = channel.id;
   parameter_changes_.start_change(
