@@ -32,13 +32,15 @@ Route parse_route(const HttpRequest& request) {
 }
 
 AdminCall make_call(Permission permission, const std::string& name, const AdminRequest& request) {
-  return {permission, name,
-          [request](ClusterClient& cluster, const Handler& on_result) { cluster.execute_request(request, on_result); }};
+  return {permission, name, [request](ClusterClient& cluster, const Handler& on_result) {
+            cluster.execute_request(request, on_result);
+          }};
 }
 
 AdminCall make_call(Permission permission, const std::string& name, const ResourceRequest& request) {
-  return {permission, name,
-          [request](ClusterClient& cluster, const Handler& on_result) { cluster.access_resource(request, on_result); }};
+  return {permission, name, [request](ClusterClient& cluster, const Handler& on_result) {
+            cluster.access_resource(request, on_result);
+          }};
 }
 
 AdminCall make_list_call(Permission permission, ResourceKind kind, ListQuery query, const AdminGrant& grant) {
@@ -50,13 +52,14 @@ AdminCall make_list_call(Permission permission, ResourceKind kind, ListQuery que
 std::optional<AdminCall> route_show_request(const Route& route, const HttpRequest& request,
                                             const AdminGrant& grant) {
   if (route.pattern == "GET /v1/shows") {
-    return make_list_call(Permission::shows, ResourceKind::show, parse_list_query(request.query, {"pipeline"}),
-                          grant);
+    return make_list_call(Permission::shows, ResourceKind::show,
+                          parse_list_query(request.query, {"pipeline"}), grant);
   }
-  const std::map<std::string_view, ResourceMethod> methods{{"GET /v1/shows/{name}", ResourceMethod::get},
-                                                           {"PUT /v1/shows/{name}", ResourceMethod::put},
-                                                           {"PATCH /v1/shows/{name}", ResourceMethod::patch},
-                                                           {"DELETE /v1/shows/{name}", ResourceMethod::remove}};
+  const std::map<std::string_view, ResourceMethod> methods{
+      {"GET /v1/shows/{name}", ResourceMethod::get},
+      {"PUT /v1/shows/{name}", ResourceMethod::put},
+      {"PATCH /v1/shows/{name}", ResourceMethod::patch},
+      {"DELETE /v1/shows/{name}", ResourceMethod::remove}};
   const auto method = methods.find(route.pattern);
   if (method == methods.end()) return std::nullopt;
   return make_call(Permission::shows, route.name,
@@ -71,11 +74,10 @@ AdminCall route_channel_list(const QueryParameters& parameters, const AdminGrant
     return make_list_call(Permission::channels, ResourceKind::channel,
                           parse_list_query(parameters, {"condition"}), grant);
   }
-  return {Permission::channels, "",
-          [selector = names != parameters.end() ? names->second : "*"](ClusterClient& cluster,
-                                                                       const Handler& on_result) {
-            cluster.list_channels(selector, on_result);
-          }};
+  return {
+      Permission::channels, "",
+      [selector = names != parameters.end() ? names->second : "*"](
+          ClusterClient& cluster, const Handler& on_result) { cluster.list_channels(selector, on_result); }};
 }
 
 std::optional<AdminCall> route_channel_request(const Route& route, const HttpRequest& request,
@@ -101,7 +103,8 @@ std::optional<AdminCall> route_channel_request(const Route& route, const HttpReq
   // Parameters can switch the blur off, and become part of a show.
   return make_call(
       action->second == AdminAction::set_parameters ? Permission::shows : Permission::channels, route.name,
-      AdminRequest{.action = action->second, .name = route.name, .stage = route.stage, .parameters = request.body});
+      AdminRequest{
+          .action = action->second, .name = route.name, .stage = route.stage, .parameters = request.body});
 }
 
 AdminResult create_token(const std::string& credentials_directory, const TokenRequest& request) {
@@ -146,7 +149,8 @@ std::optional<AdminCall> route_cluster_request(const Route& route, const HttpReq
       });
     };
   } else if (route.pattern == "GET /v1/events") {
-    call.execute = [query = parse_event_query(request.query)](ClusterClient& cluster, const Handler& on_result) {
+    call.execute = [query = parse_event_query(request.query)](ClusterClient& cluster,
+                                                              const Handler& on_result) {
       cluster.list_events(query, on_result);
     };
   } else if (route.pattern == "GET /v1/nodes") {
@@ -160,8 +164,9 @@ std::optional<AdminCall> route_cluster_request(const Route& route, const HttpReq
     };
   } else if (route.pattern == "POST /v1/nodes/{name}/drain") {
     const bool is_forced = request.query.contains("force") && request.query.at("force") == "true";
-    return make_call(Permission::cluster, "",
-                     AdminRequest{.action = AdminAction::drain_node, .name = route.name, .is_forced = is_forced});
+    return make_call(
+        Permission::cluster, "",
+        AdminRequest{.action = AdminAction::drain_node, .name = route.name, .is_forced = is_forced});
   } else if (route.pattern == "DELETE /v1/nodes/{name}") {
     return make_call(Permission::cluster, "", AdminRequest{AdminAction::remove_node, route.name});
   } else {
@@ -172,7 +177,8 @@ std::optional<AdminCall> route_cluster_request(const Route& route, const HttpReq
 
 }  // namespace
 
-AdminCall route_request(const HttpRequest& request, const AdminGrant& grant, const AdminServerOptions& options) {
+AdminCall route_request(const HttpRequest& request, const AdminGrant& grant,
+                        const AdminServerOptions& options) {
   const Route route = parse_route(request);
   std::optional<AdminCall> call = route_show_request(route, request, grant);
   if (!call) call = route_channel_request(route, request, grant);
@@ -180,7 +186,8 @@ AdminCall route_request(const HttpRequest& request, const AdminGrant& grant, con
   if (!call) call = route_cluster_request(route, request, options);
   if (call) return *std::move(call);
   return {.execute = [pattern = route.pattern](ClusterClient&, const Handler& on_result) {
-    on_result(make_admin_error(AdminOutcome::not_found, fmt::format("no route {:?}; see /openapi.json", pattern)));
+    on_result(
+        make_admin_error(AdminOutcome::not_found, fmt::format("no route {:?}; see /openapi.json", pattern)));
   }};
 }
 

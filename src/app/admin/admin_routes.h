@@ -17,6 +17,7 @@ struct AdminCall {
 
 /// Maps `request` to an operation of openapi.json. A list without a prefix gets that of `grant`. Throws
 /// std::invalid_argument.
-AdminCall route_request(const HttpRequest& request, const AdminGrant& grant, const AdminServerOptions& options);
+AdminCall route_request(const HttpRequest& request, const AdminGrant& grant,
+                        const AdminServerOptions& options);
 
 }  // namespace tracksplit

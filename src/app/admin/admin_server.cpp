@@ -67,7 +67,9 @@ class AdminServer::Impl {
         cluster_(loop_, options_.coordinator_addresses),
         server_(loop_, options_.listen_address,
                 [this](auto id, const HttpRequest& request) { handle_request(id, request); },
-                {.max_connection_count = max_connection_count, .max_body_size = max_body_size, .tls = make_tls_context(TlsUsage::server)}),
+                {.max_connection_count = max_connection_count,
+                 .max_body_size = max_body_size,
+                 .tls = make_tls_context(TlsUsage::server)}),
         address_(server_.get_address()),
         thread_([this] {
           cluster_.fetch_coordinator_names();
@@ -117,7 +119,8 @@ class AdminServer::Impl {
     };
     if (!options_.check_token) return on_revocation_check({});
     cluster_.execute_request(
-        AdminRequest{.action = AdminAction::check_credential, .name = verdict.token_id, .key_id = verdict.key_id},
+        AdminRequest{
+            .action = AdminAction::check_credential, .name = verdict.token_id, .key_id = verdict.key_id},
         on_revocation_check);
   }
 

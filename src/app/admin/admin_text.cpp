@@ -68,8 +68,9 @@ std::string format_names(const std::string& heading, const json& names) {
 }
 
 std::string format_next_page(const json& body) {
-  return body.value("has_more", false) ? fmt::format("\nMore with --cursor {}\n", format_field(body, "next_cursor"))
-                                       : "";
+  return body.value("has_more", false)
+             ? fmt::format("\nMore with --cursor {}\n", format_field(body, "next_cursor"))
+             : "";
 }
 
 std::string format_problems(const json& channels_by_problem) {
@@ -159,10 +160,12 @@ std::string format_show_detail(const json& show) {
   const auto add_line = [&](const std::string& label, const json& value) {
     if (value.empty()) return;
     const std::string line = format_value(value.is_object() ? json(value.dump(-1, ' ', true)) : value);
-    text += fmt::format("  {:<18}{}\n", label,
-                        value.is_object() && line.size() > max_line_size ? line.substr(0, max_line_size) + "..." : line);
+    text += fmt::format(
+        "  {:<18}{}\n", label,
+        value.is_object() && line.size() > max_line_size ? line.substr(0, max_line_size) + "..." : line);
   };
-  for (const char* key : {"pipeline", "languages", "playout_delay_ms", "priority", "blur", "glossary", "parameters"})
+  for (const char* key :
+       {"pipeline", "languages", "playout_delay_ms", "priority", "blur", "glossary", "parameters"})
     add_line(key, show.value(key, json()));
   for (const char* side : {"ingest", "playback"}) {
     for (const auto& [key, url] : show.at(side).items()) add_line(fmt::format("{} {}", side, key), url);

@@ -206,7 +206,8 @@ void ClusterClient::join_pages(ResourceRequest request, const std::shared_ptr<js
 
 template <class Request>
 void ClusterClient::send_request(const Request& request, const Handler& on_result) {
-  if (const auto address = connections_.find_active_address()) return send_request_to(*address, request, on_result);
+  if (const auto address = connections_.find_active_address())
+    return send_request_to(*address, request, on_result);
   query_leader("", on_result, [this, request, on_result](const json& status) {
     send_request_to(status.value("leader_address", ""), request, on_result);
   });

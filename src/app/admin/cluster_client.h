@@ -70,7 +70,8 @@ class ClusterClient {
   void inspect_replicas(const std::string& name, nlohmann::json status, std::vector<std::string> findings,
                         const Handler& on_result);
   /// Appends the pages from the cursor of `request` on to `items`.
-  void join_pages(ResourceRequest request, const std::shared_ptr<nlohmann::json>& items, const Handler& on_result);
+  void join_pages(ResourceRequest request, const std::shared_ptr<nlohmann::json>& items,
+                  const Handler& on_result);
   /// Sends `request` to the active coordinator.
   template <class Request>
   void send_request(const Request& request, const Handler& on_result);

@@ -27,7 +27,8 @@ ListQuery parse_list_query(const QueryParameters& parameters, std::vector<std::s
     if (name != "limit") continue;
     const std::optional<uint64_t> count = parse_number(text);
     if (!count || count == 0U || count > max_list_page_size)
-      throw std::invalid_argument(fmt::format("limit={:?} is not a number from 1 to {}", text, max_list_page_size));
+      throw std::invalid_argument(
+          fmt::format("limit={:?} is not a number from 1 to {}", text, max_list_page_size));
     query.max_count = *count;
   }
   return query;

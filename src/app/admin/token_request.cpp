@@ -21,7 +21,8 @@ uint32_t read_positive_integer(const json& value) {
 // The other settings of a grant are left out: they belong to the show, whose permission the caller may lack.
 void read_key(const std::string& key, const json& value, TokenRequest& request) {
   if (key == "scope") {
-    if (value != "publish" && value != "playback") throw std::invalid_argument("expected publish or playback");
+    if (value != "publish" && value != "playback")
+      throw std::invalid_argument("expected publish or playback");
     request.scope = value == "publish" ? TokenScope::publish : TokenScope::playback;
   } else if (key == "channel") {
     request.channel = value.is_string() ? value.get<std::string>() : "";
@@ -66,14 +67,15 @@ json issue_token(const Credentials& credentials, const TokenRequest& request) {
     throw std::runtime_error(
         "this coordinator has no key for tokens of this scope; see 'tracksplit credentials --api-keys'");
   }
-  const auto expiry = std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now()) + request.lifetime;
+  const auto expiry =
+      std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now()) + request.lifetime;
   const std::string token = credentials.load_token_signer(request.scope, key_ids.front())
                                 .issue_token(request.channel, expiry, request.grant);
   return {{"token", token},
           {"id", get_revocation_id(token)},
-          {"expires_at", absl::FormatTime("%Y-%m-%dT%H:%M:%SZ",
-                                          absl::FromUnixSeconds(expiry.time_since_epoch().count()),
-                                          absl::UTCTimeZone())}};
+          {"expires_at",
+           absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixSeconds(expiry.time_since_epoch().count()),
+                            absl::UTCTimeZone())}};
 }
 
 }  // namespace tracksplit

@@ -54,11 +54,9 @@ void add_create_command(CLI::App& parent) {
       ->delimiter(',')
       ->allow_extra_args(false);
   add_body_option<double>(command, body, "--frame-rate", "Video frames per second; default 30");
-  add_body_option<double>(command, body, "--video-kbps",
-                              "Reserved, by default 2500; if given, also a limit");
+  add_body_option<double>(command, body, "--video-kbps", "Reserved, by default 2500; if given, also a limit");
   add_body_option<double>(command, body, "--audio-packet-ms", "Default 20");
-  add_body_option<double>(command, body, "--audio-kbps",
-                              "Reserved, by default 64; if given, also a limit");
+  add_body_option<double>(command, body, "--audio-kbps", "Reserved, by default 64; if given, also a limit");
   add_body_option<double>(command, body, "--playout-delay-ms", "Default 0");
 }
 

@@ -68,7 +68,8 @@ void add_show_command(CLI::App& app) {
       *app.add_subcommand("show", "Store the settings of shows, and print their URLs")->require_subcommand(1);
   add_edit_command(show, "put", "Create or replace a show; it reserves nothing until its publisher connects",
                    ResourceMethod::put);
-  add_edit_command(show, "set", "Change some settings of a show, also while it is live", ResourceMethod::patch);
+  add_edit_command(show, "set", "Change some settings of a show, also while it is live",
+                   ResourceMethod::patch);
   add_operation(show, "get", "Print the settings, state and URLs of a show", "Show name",
                 make_show_operation(ResourceMethod::get), format_show_detail);
   add_list_command(show);

@@ -387,7 +387,8 @@ void ActiveCoordinator::handle_message(LinkId link, NodeId node, const OpenChann
   update_suspicions();
   if (auto refusal = check_quorum_loss(state_, message.lost_incarnation, registry_.is_link_state_known()))
     return send_reply(*refusal);
-  lifecycle_->open_channel(apply_show_settings(state_, message.request), message.lost_incarnation.id, node, send_reply);
+  lifecycle_->open_channel(apply_show_settings(state_, message.request), message.lost_incarnation.id, node,
+                           send_reply);
 }
 
 void ActiveCoordinator::update_suspicions() {
@@ -451,7 +452,8 @@ bool ActiveCoordinator::try_send_reply(LinkId link_id, OpenChannelReply& reply) 
 ParameterChanges::ReplyHandler ActiveCoordinator::accept_admin_request(Link& link) {
   admin_links_.insert(link.get_id());
   if (is_serving_ && !recovery_)
-    return [this, id = link.get_id()](AdminReply reply) { admin_replies_.emplace_back(id, std::move(reply)); };
+    return
+        [this, id = link.get_id()](AdminReply reply) { admin_replies_.emplace_back(id, std::move(reply)); };
   link.send(AdminReply{AdminOutcome::unavailable, "the directory is being restored"});
   return nullptr;
 }

@@ -270,11 +270,13 @@ TEST_F(AdminTest, AScopedTokenManagesOnlyItsShowsAndIssuesTheirTokens) {
   start_cluster(credentials);
   const std::string token = expect_success(
       {"token", "admin", "--permissions", "shows,tokens", "--prefix", "shop-", "--credentials", credentials});
-  const auto call_with_token = [&](const std::string& method, const std::string& path, const std::string& body) {
+  const auto call_with_token = [&](const std::string& method, const std::string& path,
+                                   const std::string& body) {
     Response response;
     wait_until([&] {
-      response = fetch_url(url_ + path, {"--request", method, "--data-raw", body, "--cacert", credentials + "/ca.crt",
-                                         "--header", "Authorization: Bearer " + token.substr(0, token.find('\n'))});
+      response = fetch_url(url_ + path,
+                           {"--request", method, "--data-raw", body, "--cacert", credentials + "/ca.crt",
+                            "--header", "Authorization: Bearer " + token.substr(0, token.find('\n'))});
       return response.status != 503;
     });
     return response;

@@ -138,10 +138,13 @@ TEST_F(CredentialsTest, KeysOfOneRoleIssueNoTokenThatAnotherAccepts) {
 }
 
 TEST_F(CredentialsTest, ApiKeysLetCoordinatorsIssuePublishAndPlaybackTokens) {
-  create_credentials({.authority_directory = root_ / "authority", .output_directory = root_ / "new", .has_api_keys = true});
+  create_credentials(
+      {.authority_directory = root_ / "authority", .output_directory = root_ / "new", .has_api_keys = true});
   const Credentials coordinator(root_ / "new/coordinator");
-  EXPECT_TRUE(is_accepted(root_ / "new/ingest", TokenScope::publish, coordinator.load_token_signer(TokenScope::publish)));
-  EXPECT_TRUE(is_accepted(root_ / "new/edge", TokenScope::playback, coordinator.load_token_signer(TokenScope::playback)));
+  EXPECT_TRUE(is_accepted(root_ / "new/ingest", TokenScope::publish,
+                          coordinator.load_token_signer(TokenScope::publish)));
+  EXPECT_TRUE(is_accepted(root_ / "new/edge", TokenScope::playback,
+                          coordinator.load_token_signer(TokenScope::playback)));
   EXPECT_EQ(coordinator.list_key_ids(TokenScope::publish), std::vector<std::string>{"token-api"});
 }
 

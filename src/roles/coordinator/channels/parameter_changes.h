@@ -21,7 +21,8 @@ class ParameterChanges {
   void start_change(const AdminRequest& request, ReplyHandler on_reply);
   /// `get_parameters` returns all new parameters of the stage, or throws std::invalid_argument.
   void start_change(const std::string& name, const std::string& stage,
-                    const std::function<std::string(const StageConfig&)>& get_parameters, ReplyHandler on_reply);
+                    const std::function<std::string(const StageConfig&)>& get_parameters,
+                    ReplyHandler on_reply);
   void handle_report(const ChannelReport& report);
   /// Also adopts the changes that an earlier coordinator started.
   void check_timeouts();

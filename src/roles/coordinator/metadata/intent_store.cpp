@@ -68,8 +68,9 @@ void IntentStore::take_writes(std::vector<StoreWrite>& writes) {
 }
 
 std::string IntentStore::sign_record(const IntentRecord& record) const {
-  return signer_.sign_message("intent", fmt::format("{} {} {} {}{}", record.timestamp, record.value.has_value(),
-                                                    record.key.size(), record.key, record.value.value_or("")));
+  return signer_.sign_message(
+      "intent", fmt::format("{} {} {} {}{}", record.timestamp, record.value.has_value(), record.key.size(),
+                            record.key, record.value.value_or("")));
 }
 
 void IntentStore::replace_record(IntentRecord record) {

@@ -28,7 +28,8 @@ std::string ViewSigner::sign_update(const DirectoryUpdate& update, const std::se
     block_digests_.clear();
     combined_digest_ = {};
   }
-  for (const NodeId id : update.removed_nodes) replace_digest<NodeId, NodeEntry>(node_digests_, id, "", nullptr);
+  for (const NodeId id : update.removed_nodes)
+    replace_digest<NodeId, NodeEntry>(node_digests_, id, "", nullptr);
   for (const ChannelId id : update.removed_channels)
     replace_digest<ChannelId, ChannelEntry>(channel_digests_, id, "", nullptr);
   for (const NodeEntry& node : update.nodes) replace_digest(node_digests_, node.id, "node", &node);

@@ -12,8 +12,8 @@ namespace tracksplit {
 /// Signs each version of the directory, so that a restore can tell a node's copy from a forged one.
 /// Configurations are not covered, because each node holds different ones.
 ///
-/// The signature covers the exclusive or of a keyed digest of each entry, so a commit costs only as much as it
-/// changes. No digest is ever published, so nobody without the key can find entries that cancel out.
+/// The signature covers the exclusive or of a keyed digest of each entry, so a commit costs only as much as
+/// it changes. No digest is ever published, so nobody without the key can find entries that cancel out.
 class ViewSigner {
  public:
   /// Without `key`, all signatures are empty and invalid.

@@ -22,8 +22,8 @@ json list_node_names(const ClusterState& state, const std::vector<NodeId>& ids) 
   return names;
 }
 
-constexpr std::array<std::string_view, 7> other_condition_names{"healthy",  "unknown", "starting", "playing_out",
-                                                                "stopping", "stopped", "ended"};
+constexpr std::array<std::string_view, 7> other_condition_names{
+    "healthy", "unknown", "starting", "playing_out", "stopping", "stopped", "ended"};
 
 /// Returns the incarnation that stands for a name: the live one, or else the latest.
 const ChannelEntry& select_current_incarnation(const ClusterState& state, const std::set<ChannelId>& ids) {
@@ -172,12 +172,15 @@ void add_channel_summary(StatusDocument& status, const ClusterState& state, cons
 json list_channels(const ClusterState& state, const ChannelMonitor& monitor, const ListQuery& query) {
   require_condition(query.state.empty() || std::ranges::count(channel_state_names, query.state) != 0,
                     "state={:?} is not one of {}", query.state, fmt::join(channel_state_names, ", "));
-  require_condition(query.condition.empty() || std::ranges::count(channel_problem_names, query.condition) != 0 ||
+  require_condition(query.condition.empty() ||
+                        std::ranges::count(channel_problem_names, query.condition) != 0 ||
                         std::ranges::count(other_condition_names, query.condition) != 0,
                     "condition={:?} is not one of {}, {}", query.condition,
                     fmt::join(channel_problem_names, ", "), fmt::join(other_condition_names, ", "));
   const auto& names = state.get_view().get_incarnations();
-  const auto has_prefix = [&](auto item) { return item != names.end() && item->first.starts_with(query.prefix); };
+  const auto has_prefix = [&](auto item) {
+    return item != names.end() && item->first.starts_with(query.prefix);
+  };
   auto item = query.cursor < query.prefix ? names.lower_bound(query.prefix) : names.upper_bound(query.cursor);
   json channels = json::array();
   const std::string* cursor = &query.cursor;

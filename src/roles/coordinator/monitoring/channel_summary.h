@@ -11,6 +11,7 @@ void add_channel_summary(StatusDocument& status, const ClusterState& state, cons
                          const std::string& selector);
 /// Returns a page of names, each with all of its incarnations that `query` selects. Throws
 /// std::invalid_argument.
-nlohmann::json list_channels(const ClusterState& state, const ChannelMonitor& monitor, const ListQuery& query);
+nlohmann::json list_channels(const ClusterState& state, const ChannelMonitor& monitor,
+                             const ListQuery& query);
 
 }  // namespace tracksplit

@@ -43,8 +43,9 @@ void validate_glossary(const json& glossary) {
     const json term = entry.is_object() ? entry.value("term", json()) : entry;
     return term.is_string() && !term.get_ref<const std::string&>().empty() && has_only_strings(entry);
   };
-  require_condition(glossary.is_array() && std::all_of(glossary.begin(), glossary.end(), is_entry),
-                    R"(expected an array of terms, or of objects with a "term" and a text for each language)");
+  require_condition(
+      glossary.is_array() && std::all_of(glossary.begin(), glossary.end(), is_entry),
+      R"(expected an array of terms, or of objects with a "term" and a text for each language)");
 }
 
 /// Returns false for an unknown key.
@@ -80,7 +81,8 @@ Show parse_show(const json& document) {
   Show show;
   const json known_keys = format_show(show);
   for (const auto& [key, value] : document.items()) {
-    if (std::ranges::count(response_keys, key) != 0 || (value.is_null() && known_keys.contains(key))) continue;
+    if (std::ranges::count(response_keys, key) != 0 || (value.is_null() && known_keys.contains(key)))
+      continue;
     try {
       require_condition(read_key(key, value, show), "unknown key");
       if (key == "blur") validate_blur(value);

@@ -9,7 +9,8 @@ namespace tracksplit {
 
 inline constexpr std::string_view show_key_prefix = "show/";
 
-/// What an operator has decided for every broadcast of a name. docs/integrating/shows.md describes the fields.
+/// What an operator has decided for every broadcast of a name. docs/integrating/shows.md describes the
+/// fields.
 struct Show {
   ChannelSettings settings;
   int16_t priority = 0;

@@ -34,8 +34,8 @@ void check_parameters_apply(const Show& show, const PipelineConfig& pipeline) {
                         R"("parameters": set "{}" as a field of the show, not of stage {:?})", field, name);
     }
   }
-  for (const auto& [field, value] : {std::pair<std::string_view, const json*>("blur", &show.blur),
-                                     {"glossary", &show.glossary}}) {
+  for (const auto& [field, value] :
+       {std::pair<std::string_view, const json*>("blur", &show.blur), {"glossary", &show.glossary}}) {
     const auto has_field = [field = field](const PipelineStage& stage) {
       const char* stage_field = find_parameter_field(stage.config.kind);
       return stage_field != nullptr && stage_field == field;
@@ -89,7 +89,8 @@ void apply_show_parameters(const ClusterState& state, ChannelConfig& config, con
   const std::optional<Show> show = find_show(state.get_intents(), config.request.name);
   if (!show) return;
   // The pipeline may have been edited since the show was stored.
-  check_parameters_apply(*show, *find_pipeline(state.get_policy().pipelines, get_effective_settings(config).pipeline));
+  check_parameters_apply(
+      *show, *find_pipeline(state.get_policy().pipelines, get_effective_settings(config).pipeline));
   set_stage_parameters(state, *show, config);
   config.show_version = show->version;
 }
@@ -119,7 +120,8 @@ void complete_show(const ClusterState& state, const std::string& name, Show& sho
 
 std::vector<StageChange> list_stage_changes(const ClusterState& state, const Show& show,
                                             const ChannelConfig& config) {
-  const PipelineConfig* pipeline = find_pipeline(state.get_policy().pipelines, get_effective_settings(config).pipeline);
+  const PipelineConfig* pipeline =
+      find_pipeline(state.get_policy().pipelines, get_effective_settings(config).pipeline);
   std::vector<StageChange> changes;
   std::set<std::string> names;
   for (const TrackConfig& track : config.tracks) {

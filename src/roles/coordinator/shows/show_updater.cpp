@@ -73,7 +73,8 @@ void ShowUpdater::advance_update(const std::string& name) {
 void ShowUpdater::handle_change_result(Update& update, const AdminReply& result) {
   const Phase phase = std::exchange(update.phase, Phase::idle);
   const ChannelEntry* channel = state_.get_view().find_channel(update.changed_channel);
-  if (result.outcome == AdminOutcome::ok || channel == nullptr || channel->state != ChannelState::live) return;
+  if (result.outcome == AdminOutcome::ok || channel == nullptr || channel->state != ChannelState::live)
+    return;
   if (phase == Phase::trying_edit) {
     // follow_show then reverts the stages that have accepted the edit.
     update.edits.front().on_reply(result);

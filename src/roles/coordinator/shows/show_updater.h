@@ -11,7 +11,8 @@ namespace tracksplit {
 /// A live broadcast gets the new stage parameters first, so that no show keeps what a stage has rejected.
 class ShowUpdater {
  public:
-  /// Returns the edited show, or nothing to delete it. It may run several times. Throws std::invalid_argument.
+  /// Returns the edited show, or nothing to delete it. It may run several times. Throws
+  /// std::invalid_argument.
   using EditFunction = std::function<std::optional<Show>(const Show*)>;
   using ReplyHandler = ParameterChanges::ReplyHandler;
 

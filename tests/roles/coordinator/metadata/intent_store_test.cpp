@@ -19,8 +19,9 @@ TEST(IntentStoreTest, CopiesMergeToTheNewestRecordInAnyOrder) {
   IntentStore source = make_store();
   std::vector<IntentRecord> copies;
   // The clock steps back between the writes.
-  for (const auto& [value, time] :
-       {std::pair<std::optional<std::string>, Duration>("first", 30s), {"second", 20s}, {std::nullopt, 10s}}) {
+  for (const auto& [value, time] : {std::pair<std::optional<std::string>, Duration>("first", 30s),
+                                    {"second", 20s},
+                                    {std::nullopt, 10s}}) {
     source.write_value("show/news", value, time);
     copies.push_back(source.get_records().at("show/news"));
   }

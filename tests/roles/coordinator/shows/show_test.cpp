@@ -57,7 +57,8 @@ TEST_F(ShowTest, PublisherCannotLoosenIt) {
     end_broadcast("shop");
   }
   EXPECT_THAT(std::get<Error>(open_channel(make_request("shop"))).message, HasSubstr("takes format"));
-  EXPECT_EQ(execute_request({AdminAction::create_channel, "shop", make_request("shop")}), AdminOutcome::conflict);
+  EXPECT_EQ(execute_request({AdminAction::create_channel, "shop", make_request("shop")}),
+            AdminOutcome::conflict);
 }
 
 TEST_F(ShowTest, DeletionLeavesTheRunningBroadcastAndNothingElse) {
@@ -102,9 +103,10 @@ TEST_F(ShowTest, ConcurrentChangesAreAllApplied) {
   const ChannelId id = start_broadcast(make_media_request("shop"));
   int success_count = 0;
   for (int index = 0; index < 10; ++index) {
-    client_->access_resource({ResourceKind::show, ResourceMethod::patch, "shop",
-                              fmt::format(R"({{"parameters": {{"video": {{"key{}": 1}}}}}})", index)},
-                             [&](const AdminResult& result) { success_count += result.outcome == AdminOutcome::ok; });
+    client_->access_resource(
+        {ResourceKind::show, ResourceMethod::patch, "shop",
+         fmt::format(R"({{"parameters": {{"video": {{"key{}": 1}}}}}})", index)},
+        [&](const AdminResult& result) { success_count += result.outcome == AdminOutcome::ok; });
   }
   simulation_.run_for(2s);
   EXPECT_EQ(success_count, 10);
@@ -130,8 +132,9 @@ TEST_F(ShowTest, ChangeThatAFailoverInterruptsIsReverted) {
   put_show("shop", R"({"blur": "all"})");
   const ChannelId id = start_broadcast(make_media_request("shop"));
   answers_changes_ = false;
-  client_->access_resource({ResourceKind::show, ResourceMethod::patch, "shop", R"({"blur": "off"})"},
-                           [](const AdminResult& result) { EXPECT_EQ(result.outcome, AdminOutcome::unavailable); });
+  client_->access_resource(
+      {ResourceKind::show, ResourceMethod::patch, "shop", R"({"blur": "off"})"},
+      [](const AdminResult& result) { EXPECT_EQ(result.outcome, AdminOutcome::unavailable); });
   simulation_.run_for(100ms);
   replace_leader();
   answers_changes_ = true;
@@ -185,7 +188,8 @@ TEST_F(ShowTest, InvalidShowsNameTheirCauseAndAreNotStored) {
 
 TEST_F(ShowTest, EveryConfirmedShowOutlastsACoordinatorThatFailsInABurst) {
   std::vector<std::string> confirmed_names;
-  const std::string body = json{{"parameters", {{"video", {{"overlay_text", std::string(20'000, 'a')}}}}}}.dump();
+  const std::string body =
+      json{{"parameters", {{"video", {{"overlay_text", std::string(20'000, 'a')}}}}}}.dump();
   put_show("first", "{}");
   for (int index = 0; index < 200; ++index) {
     const std::string name = fmt::format("shop-{}", index);
