@@ -17,11 +17,10 @@ import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
 
 ADMIN_PORT = 8081
-SHOW = {"languages": ["es", "fr"], "playout_delay_ms": 2000, "blur": "off", "glossary": ["AquaPure", "SUMMER20"],
-        "parameters": {"video": {"overlay_text": "29,99"}}}
+SHOW = {"languages": ["es", "fr"], "playout_delay_ms": 2000, "blur": "off",
+        "glossary": ["AquaPure", "SUMMER20"], "parameters": {"video": {"overlay_text": "29,99"}}}
 
 
 class AdminApi:
@@ -32,7 +31,7 @@ class AdminApi:
         self.headers = {"Authorization": f"Bearer {token}"}
         self.local = threading.local()
 
-    def call(self, method: str, path: str, body: object = None) -> Any:
+    def call(self, method: str, path: str, body: object = None) -> object:
         if not hasattr(self.local, "connection"):
             self.local.connection = http.client.HTTPSConnection("127.0.0.1", ADMIN_PORT, context=self.context)
         self.local.connection.request(method, path, None if body is None else json.dumps(body), self.headers)
@@ -65,14 +64,15 @@ def time_calls(api: AdminApi, program: str, show_count: int) -> None:
         "PUT a show": lambda index: api.call("PUT", f"/v1/shows/new-{index}", SHOW),
         "DELETE a show": lambda index: api.call("DELETE", f"/v1/shows/new-{index}"),
         "GET a show": lambda index: api.call("GET", f"/v1/shows/{get_name(index)}"),
-        "PATCH a show": lambda index: api.call("PATCH", f"/v1/shows/{get_name(index)}", {"priority": index + 1}),
+        "PATCH a show":
+            lambda index: api.call("PATCH", f"/v1/shows/{get_name(index)}", {"priority": index}),
         "GET a page of 100": lambda index: api.call("GET", f"/v1/shows?cursor={get_name(index)}"),
         "GET state=live": lambda index: api.call("GET", "/v1/shows?state=live"),
         "POST a token": lambda index: api.call("POST", "/v1/tokens", {"scope": "publish", "channel": "a"}),
         "GET the cluster": lambda index: api.call("GET", "/v1/cluster")}
     for label, run_call in calls.items():
         print_times(label, show_count, 300, run_call)
-    print_times("`show put`", show_count, 20, lambda index: run_command("put", get_name(index), "--blur", "all"))
+    print_times("`show put`", show_count, 20, lambda index: run_command("put", get_name(index)))
     print_times("`show get`", show_count, 20, lambda index: run_command("get", get_name(index)))
     print_times("`show list`", show_count, 5, lambda index: run_command("list"))
 
