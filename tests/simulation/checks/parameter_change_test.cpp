@@ -96,7 +96,8 @@ TEST_F(ParameterChangeTest, RejectedParametersChangeNothing) {
   EXPECT_EQ(result.outcome, AdminOutcome::invalid_request);
   EXPECT_THAT(result.body.dump(), HasSubstr("colour"));
   EXPECT_EQ(set_parameters("video", "[1]").outcome, AdminOutcome::invalid_request);
-  EXPECT_THAT(set_parameters("video", std::string(5000, '[')).body.dump(), HasSubstr("max_size=4096"));
+  EXPECT_THAT(set_parameters("video", std::string(100'000, '[')).body.dump(), HasSubstr("max_size=98304"));
+  EXPECT_THAT(set_parameters("video", std::string(5000, '[')).body.dump(), HasSubstr("max_depth=32"));
   EXPECT_EQ(set_parameters("vide", "{}").outcome, AdminOutcome::not_found);
   EXPECT_EQ(set_parameters("video", R"({"jitter_us": 77})").outcome, AdminOutcome::ok);
   expect_live_viewer(100ms);

@@ -9,6 +9,7 @@ namespace tracksplit {
 
 void ParameterChanges::start_change(const AdminRequest& request, ReplyHandler on_reply) {
   const auto apply_patch = [&](const StageConfig& stage) {
+    check_parameters_size({}, {.parameters = request.parameters});
     nlohmann::json parameters = parse_stage_parameters(stage);
     parameters.merge_patch(parse_json_object("the parameters", request.parameters));
     return parameters.dump();
