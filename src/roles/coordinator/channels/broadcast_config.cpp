@@ -3,6 +3,7 @@
 #include "adapters/directory/operator_settings.h"
 #include "base/core/channel_settings.h"
 #include "roles/coordinator/pipelines/request_expansion.h"
+#include "roles/coordinator/shows/show_config.h"
 
 namespace tracksplit {
 
@@ -25,6 +26,7 @@ ChannelConfig make_broadcast_config(const ClusterState& state, ChannelRequest re
     config.defaults = defaults;
   config.operator_kbps = inherited.reserved_kbps;
   config.operator_max_kbps = inherited.max_kbps;
+  apply_show_parameters(state, config);
   return config;
 }
 

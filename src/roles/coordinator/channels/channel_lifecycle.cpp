@@ -12,6 +12,7 @@
 #include "roles/coordinator/channels/broadcast_config.h"
 #include "roles/coordinator/placement/connectivity.h"
 #include "roles/coordinator/placement/placement.h"
+#include "roles/coordinator/shows/show_config.h"
 
 namespace tracksplit {
 namespace {
@@ -149,6 +150,8 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
   const ChannelEntry& channel = *state_.get_view().find_channel(report.channel);
   const std::string name = channel.name;
   if (channel.state != ChannelState::starting) {
+    if (report.timeline_limit && !channel.timeline_limit)
+      state_.record_event(make_channel_event(event_types::stream_live, channel, "has its first frame"));
     if (report.timeline_limit) extend_timeline(state_, channel, report);
     if (report.is_ended && channel.state != ChannelState::ended) {
       if (!report.end_reason.empty() && channel.shed_reason.empty())
@@ -302,7 +305,10 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
   auto placement = choose_replicas(state_, compute_replica_demand(start.config), start.ingest);
   if (const Error* refusal = std::get_if<Error>(&placement)) return *refusal;
   start.lacks_latest_config = false;
-  state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
+  const ChannelId id = state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
+  ChannelEntry channel = *state_.get_view().find_channel(id);
+  channel.priority = get_show_priority(state_, channel.name);
+  state_.put_channel(std::move(channel));
   for (const auto& [node_id, node] : state_.get_view().get_nodes()) {
     if (node_id == start.ingest || is_processor(node.role)) state_.count_start(node_id);
   }
