@@ -390,7 +390,8 @@ void ActiveCoordinator::update_suspicions() {
   for (const auto& [node, link_id] : node_links_) {
     const Link* link = links_.find(link_id);
     if (state_.get_view().find_node(node) != nullptr)
-      state_.get_status(node).is_suspected = link != nullptr && link->is_suspected();
+      state_.get_status(node).is_suspected =
+          (link != nullptr && link->is_suspected()) || takeovers_.get_probe().is_silent(node);
   }
   update_connectivity(state_);
 }

@@ -17,6 +17,11 @@ bool is_responsive(const ClusterState& state, NodeId merger) {
 
 }  // namespace
 
+bool has_known_links(const ClusterState& state, NodeId merger) {
+  const NodeStatus& status = state.get_status(merger);
+  return state.now() >= std::max(status.unresponsive_time, status.disconnect_time) + reconnect_time;
+}
+
 void update_connectivity(ClusterState& state) {
   std::vector<NodeId> mergers;
   for (const auto& [id, node] : state.get_view().get_nodes()) {
@@ -27,9 +32,7 @@ void update_connectivity(ClusterState& state) {
     if (!is_responsive(state, id)) status.unresponsive_time = state.now();
   }
   const auto is_settled = [&](NodeId merger) {
-    if (!std::ranges::binary_search(mergers, merger)) return false;
-    const NodeStatus& status = state.get_status(merger);
-    return state.now() >= std::max(status.unresponsive_time, status.disconnect_time) + reconnect_time;
+    return std::ranges::binary_search(mergers, merger) && has_known_links(state, merger);
   };
   for (const NodeId merger : mergers) {
     for (const NodeId peer : state.get_status(merger).load.unreachable_mergers) {

@@ -8,6 +8,9 @@ namespace tracksplit {
 /// NodeStatus::is_suspected has been updated.
 void update_connectivity(ClusterState& state);
 
+/// Whether `merger` has run for long enough that its broken links are known.
+bool has_known_links(const ClusterState& state, NodeId merger);
+
 /// Whether a link between `merger` and one of `members` is known not to work.
 bool has_broken_link(const ClusterState& state, NodeId merger, std::span<const NodeId> members);
 

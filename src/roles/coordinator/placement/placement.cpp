@@ -227,10 +227,13 @@ std::vector<NodeId> choose_takeover_voters(const ClusterState& state, const Chan
     const bool is_survivor = contains_node(survivors, node.id);
     const bool lacks_capacity = is_survivor ? status.ineligibility_reason != nullptr
                                             : find_exhausted_resource(state, node, demand) != nullptr;
-    return std::tuple(status.load.disk.is_full, contains_node(sites.unreachable, node.id),
-                      is_poorly_connected(state, node.id), state.has_slow_disk(node.id),
-                      node.state != NodeState::up, is_likely_overloaded(state, node.id), lacks_capacity,
-                      !is_survivor);
+    const auto score = sites.failure_scores.find(node.id);
+    return std::tuple(
+        status.load.disk.is_full, contains_node(sites.unreachable, node.id),
+        is_poorly_connected(state, node.id), score == sites.failure_scores.end() ? 0 : score->second,
+        has_broken_link(state, node.id, std::span(survivors).first(survivors.empty() ? 0 : 1)),
+        state.has_slow_disk(node.id), node.state != NodeState::up, is_likely_overloaded(state, node.id),
+        lacks_capacity, !is_survivor, !has_known_links(state, node.id));
   };
   std::vector<Candidate> remaining;
   for (const NodeId merger : sites.responsive)
@@ -256,6 +259,9 @@ std::vector<NodeId> choose_takeover_voters(const ClusterState& state, const Chan
     }
     // Each voter must hear the recovery leader.
     if (!voters.empty() && has_broken_link(state, voter, {voters.data(), 1})) break;
+    if (voters.size() >= min_replica_count && !contains_node(survivors, voter) &&
+        (!state.is_eligible(voter) || state.get_status(voter).load.disk.is_full))
+      break;
     voters.push_back(voter);
     std::erase_if(remaining, [&](const Candidate& candidate) {
       return candidate.node->id == voter || is_machine_taken(state, voters, NodeId::none, *candidate.node);
@@ -272,8 +278,9 @@ NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel
   const NodeId leader = state.get_status(channel.id).leader;
   // A retiring merger still has the data, so restoring it copies nothing.
   for (const NodeId merger : channel.retiring) {
-    if (state.is_eligible(merger) && !state.get_status(merger).was_evacuated &&
-        !state.get_status(merger).is_partitioned && !has_broken_link(state, merger, members) &&
+    if (state.is_eligible(merger) && !state.get_status(merger).is_suspected &&
+        !state.get_status(merger).was_evacuated && !state.get_status(merger).is_partitioned &&
+        !has_broken_link(state, merger, members) &&
         !is_machine_taken(state, channel.replicas, leaving, *state.get_view().find_node(merger)))
       return merger;
   }

@@ -17,6 +17,8 @@ struct TakeoverSites {
   /// The publisher's ingest or none, and the mergers that it cannot reach.
   NodeId ingest = NodeId::none;
   std::vector<NodeId> unreachable;
+  /// Higher for the mergers that are more likely the unknown cause of a failed takeover.
+  std::map<NodeId, int> failure_scores;
 };
 
 /// Chooses the voters of a new generation of `channel`, the recovery leader first. It keeps the survivors

@@ -50,6 +50,11 @@ Liveness MergerProbe::get_liveness(NodeId merger) const {
   return found == liveness_.end() ? Liveness::unknown : found->second;
 }
 
+bool MergerProbe::is_silent(NodeId merger) const {
+  return last_round_time_ >= runtime_.get_observed_time() - max_round_interval &&
+         get_liveness(merger) == Liveness::silent;
+}
+
 std::vector<NodeId> MergerProbe::list_responsive_mergers() const {
   std::vector<NodeId> mergers;
   for (const auto& [merger, liveness] : liveness_) {

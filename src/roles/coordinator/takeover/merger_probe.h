@@ -27,6 +27,8 @@ class MergerProbe {
   Liveness get_liveness(NodeId merger) const;
   bool is_responsive(NodeId merger) const { return get_liveness(merger) == Liveness::responsive; }
   bool has_failed(NodeId merger) const { return get_liveness(merger) >= Liveness::silent; }
+  /// Whether `merger` has failed the current probe. False while no log stalls.
+  bool is_silent(NodeId merger) const;
   std::vector<NodeId> list_responsive_mergers() const;
 
  private:

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "adapters/directory/holders.h"
 #include "roles/coordinator/placement/placement.h"
 
@@ -116,7 +118,8 @@ void TakeoverPlanner::examine_outage(const ChannelEntry& channel, LogOutage& out
       .responsive = probe_.list_responsive_mergers(),
       .survivors = list_survivors(channel, outage),
       .ingest = outage.request ? outage.request->ingest : NodeId::none,
-      .unreachable = outage.request ? outage.request->message.unreachable_mergers : std::vector<NodeId>{}};
+      .unreachable = outage.request ? outage.request->message.unreachable_mergers : std::vector<NodeId>{},
+      .failure_scores = score_failed_voters(channel)};
   std::vector<NodeId> voters = choose_takeover_voters(state_, channel, sites);
   if (voters.empty()) return;
   // If the disks are slow everywhere, as on a shared volume, or no merger has capacity, nothing is gained.
@@ -145,6 +148,18 @@ std::vector<NodeId> TakeoverPlanner::list_survivors(const ChannelEntry& channel,
   };
   std::ranges::stable_sort(survivors, std::greater(), get_rank);
   return survivors;
+}
+
+std::map<NodeId, int> TakeoverPlanner::score_failed_voters(const ChannelEntry& channel) const {
+  std::map<NodeId, int> scores;
+  for (const GenerationEntry& generation : std::views::reverse(channel.generations)) {
+    if (generation.is_established) break;
+    // The cause is known, or the generation has only waited for an ingest.
+    if (probe_.has_failed(generation.get_recovery_leader()) || generation.ingest == NodeId::none) continue;
+    for (const GenerationVoter& voter : generation.voters) ++scores[voter.id];
+    ++scores[generation.get_recovery_leader()];
+  }
+  return scores;
 }
 
 bool TakeoverPlanner::has_budget(ChannelId id, TakeoverCause cause) {

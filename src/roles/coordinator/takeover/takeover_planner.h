@@ -25,6 +25,7 @@ class TakeoverPlanner {
   void handle_leader_report(const ChannelReport& report);
   /// Call it a few times per second. It also ends the channels of which no copy and no publisher is left.
   void check_channels();
+  const MergerProbe& get_probe() const { return probe_; }
 
  private:
   /// Bounds the takeovers of one channel, which would otherwise repeat as long as their cause.
@@ -39,6 +40,8 @@ class TakeoverPlanner {
   void examine_outage(const ChannelEntry& channel, LogOutage& outage);
   /// The responsive holders, those with the most current log first.
   std::vector<NodeId> list_survivors(const ChannelEntry& channel, const LogOutage& outage) const;
+  /// See TakeoverSites::failure_scores.
+  std::map<NodeId, int> score_failed_voters(const ChannelEntry& channel) const;
   bool has_budget(ChannelId id, TakeoverCause cause);
   void take_budget(ChannelId id, TakeoverCause cause);
   void add_generation(ChannelEntry channel, LogOutage& outage, std::vector<NodeId> voters,

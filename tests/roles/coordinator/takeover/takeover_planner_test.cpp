@@ -139,6 +139,16 @@ TEST_F(TakeoverPlannerTest, FailedRecoveryLeaderIsReplacedByAFurtherGeneration) 
               UnorderedElementsAre(old_voters[0], old_voters[1], first.get_recovery_leader()));
 }
 
+TEST_F(TakeoverPlannerTest, GenerationThatFailsForAnUnknownCauseIsFollowedByOtherVoters) {
+  start_with_channel(8);
+  block_establishment();
+  for (const size_t index : {0, 1}) kill_node(get_voter(index));
+  ASSERT_TRUE(report_stall({id}));
+  const std::vector<NodeId> first_voters = get_entry(id).replicas;
+  ASSERT_TRUE(report_stall({id}));
+  for (const NodeId voter : first_voters) EXPECT_THAT(get_entry(id).retiring, Contains(voter));
+}
+
 TEST_F(TakeoverPlannerTest, GenerationsThatFindNoLeaderBackOff) {
   start_with_channel(6);
   block_establishment();
