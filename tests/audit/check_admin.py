@@ -77,7 +77,7 @@ def check_parameter_leases(record: Record, channel: str, broadcasts: dict[int, i
     # For each lease, the first receive time and the last send time of its units.
     leases: dict[tuple[tuple[int, int], int, Epoch], tuple[float, float]] = {}
     deliveries = (each for client in record.viewers if client.channel == channel
-                  for each in list_deliveries(client))
+                  for each in list_deliveries(client, broadcasts))
     for time, generation, bundle, _ in deliveries:
         for unit, epochs, _ in bundle.video_frames[-1:] + bundle.audio_packets[-1:]:
             send_time = send_times.get(get_unit_key(unit), 0)

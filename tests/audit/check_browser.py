@@ -50,14 +50,15 @@ def check_pictures(stream: bytes, frames: list[Unit], native: Content) -> Iterat
             yield Violation("browser_wrong_picture", f"{frame[:4]} {indexes=} {expected_index=}")
 
 
-def check_fragments(client: Client, generation: int, native_bundles: dict[int, Bundle], native: Content,
-                    is_replaced: bool) -> Iterator[Violation]:
+def check_fragments(client: Client, broadcasts: dict[int, int], generation: int,
+                    native_bundles: dict[int, Bundle], native: Content) -> Iterator[Violation]:
     """Compares what `client` got of one generation of a real channel with the native output.
 
     Native viewers lack the bundles of its splices, and may lack the last ones of a replaced generation.
     """
+    is_replaced = any(each > generation and broadcasts[each] == broadcasts[generation] for each in broadcasts)
     unshared_indexes = {
-        bundle.bundle_index for _, each, bundle, is_spliced in list_deliveries(client)
+        bundle.bundle_index for _, each, bundle, is_spliced in list_deliveries(client, broadcasts)
         if each == generation and (is_spliced or (is_replaced and bundle.bundle_index not in native_bundles))}
     # Each video header, the fragments that follow it, and their frames.
     streams: list[tuple[list[bytes], list[Unit]]] = []

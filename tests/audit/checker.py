@@ -118,7 +118,7 @@ class Checker:
         has_fragments = client.is_browser and client.channel in self.record.real_channels
         outputs = self.fragment_outputs if has_fragments else self.outputs
         last_timestamps_us = dict(zip((VIDEO, AUDIO), request.last_timestamps_us))
-        deliveries = list(list_deliveries(client))
+        deliveries = list(list_deliveries(client, self.broadcasts))
         for _, generation, bundle, is_spliced in deliveries:
             self.counts["browser_bundles" if client.is_browser else "native_bundles"] += 1
             self.counts["spliced_bundles"] += is_spliced
@@ -198,7 +198,7 @@ class Checker:
     def check_bundles(self, key: OutputKey, reading: Reading) -> Iterator[Violation]:
         """The checks that need no knowledge of the source."""
         channel, _, language = key
-        # By generation, because the epochs on the two sides of a cut are not ordered.
+        # By generation, because only the pair of both is ordered. check_cursors checks the generations.
         last_epochs: defaultdict[int, dict[tuple[str, int], Epoch]] = defaultdict(dict)
         has_subtitles = channel in self.record.real_channels
         stage_counts = {"video": 1, language: 2, "captions": 3 if has_subtitles else 2}
@@ -225,7 +225,7 @@ class Checker:
             request = client.get_request()
             if client.is_browser and request and request[:2] == (channel, language):
                 output = self.outputs.get((channel, generation, language), {})
-                yield from check_fragments(client, generation, output, content, generation != generations[-1])
+                yield from check_fragments(client, self.broadcasts, generation, output, content)
         yield from self.check_hls(key, generations, bundles, content)
         self.counts.update(real_units=len(frames) + len(packets), beeps=len(content.beep_times),
                            withheld_frames=len(frames) - len(content.pictures),
@@ -247,7 +247,7 @@ class Checker:
                 [end_us, *(frame.timestamp_us for frame in list_units(released, VIDEO))])
             listed = [bundle for bundle in bundles for frame in bundle.video_frames[-1:]
                       if start_us < frame.unit.timestamp_us <= end_us]
-            cut = find_cut(self.record, channel, broadcast, generation)
+            cut = find_cut(self.record, channel, self.broadcasts, generation)
             yield from self.hls.check_audio(f"{root}audio-{language}/", list_units(listed, VIDEO), cut)
             if language == LANGUAGES[0]:
                 yield from self.hls.check_video(f"{root}video/", listed, content, cut)

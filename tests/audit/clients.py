@@ -187,7 +187,6 @@ class Viewer(ReconnectingClient):
         self.request = request
         self.recorded_viewers = recorded_viewers
         self.tasks = tasks
-        self.has_passed_cut = False
         # The latest timestamp of a processed unit and of a fallback unit, for each source.
         self.processed_timestamps_us = [-1, -1]
         self.fallback_timestamps_us = [-1, -1]
@@ -198,8 +197,7 @@ class Viewer(ReconnectingClient):
     async def run_hedge(self) -> None:
         """Moves to the next edge once that accepts. The hedge is recorded as a viewer, so it is compared."""
         hedged_connection = self.connection
-        client = replace(self.client, name=f"{self.client.name}/hedge", is_abandoned=True, events=[],
-                         has_passed_cut=self.has_passed_cut)
+        client = replace(self.client, name=f"{self.client.name}/hedge", is_abandoned=True, events=[])
         self.recorded_viewers.append(client)
         with suppress(*CONNECTION_FAILURES):
             async with (asyncio.timeout(HEDGE_OVERLAP_S),
@@ -226,8 +224,6 @@ class Viewer(ReconnectingClient):
         connection.send_message(self.request)
         while not isinstance(message := await connection.receive_message(), (Error, EndOfStream)):
             if isinstance(message, WatchAccepted):
-                previous = self.request.cursor or message.cursor
-                self.has_passed_cut |= previous.incarnation != message.cursor.incarnation
                 self.request = self.request._replace(cursor=message.cursor)
             elif isinstance(message, Bundle):
                 self.handle_bundle(message)

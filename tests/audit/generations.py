@@ -47,22 +47,18 @@ def find_broadcasts(record: Record) -> dict[int, int]:
     return broadcasts
 
 
-def list_deliveries(client: Client) -> Iterator[Delivery]:
+def list_deliveries(client: Client, broadcasts: dict[int, int]) -> Iterator[Delivery]:
     """After a lossy takeover, a splice lasts from each acceptance until every track has had a unit."""
-    generation, has_cut = 0, False
+    generation = 0
     received_tracks: set[int] = set()
     spliced_tracks: set[int] = set()
     for time, message in client.events:
-        if isinstance(message, WatchRequest) and message.cursor and not generation:
-            generation = message.cursor.incarnation
-            received_tracks = {track for track, each in enumerate(message.last_timestamps_us)
-                               if each is not None}
-            # A hedge may start inside the splice of its viewer.
-            has_cut = bool(received_tracks) and client.has_passed_cut
+        if isinstance(message, WatchRequest):
+            received_tracks |= {track for track, each in enumerate(message.last_timestamps_us)
+                                if each is not None}
         elif isinstance(message, WatchAccepted):
-            has_cut |= generation not in (0, message.cursor.incarnation)
             generation = message.cursor.incarnation
-            spliced_tracks = received_tracks.copy() if has_cut else set()
+            spliced_tracks = set() if broadcasts[generation] == generation else received_tracks.copy()
         elif isinstance(message, Bundle):
             yield Delivery(time, generation, message, bool(spliced_tracks))
             tracks = {track for track, outputs in enumerate(message.list_tracks()) if outputs}
@@ -70,7 +66,7 @@ def list_deliveries(client: Client) -> Iterator[Delivery]:
             spliced_tracks -= tracks
 
 
-def find_cut(record: Record, channel: str, broadcast: int, generation: int) -> Cut | None:
+def find_cut(record: Record, channel: str, broadcasts: dict[int, int], generation: int) -> Cut | None:
     """Requires that viewers first saw the next generation during an outage of the broadcast's quorum."""
     viewers = [client for client in record.viewers if client.channel == channel]
     cut_time = min((time for client in viewers for time, message in client.events
@@ -78,8 +74,11 @@ def find_cut(record: Record, channel: str, broadcast: int, generation: int) -> C
                    default=None)
     for loss in record.quorum_losses:
         timeout_time = loss.interval.start + QUORUM_TIMEOUT_S
-        if loss.incarnation == broadcast and cut_time and timeout_time <= cut_time <= loss.interval.end:
-            return Cut(max((frame.unit.timestamp_us for client in viewers for each in list_deliveries(client)
+        if loss.incarnation != broadcasts[generation]:
+            continue
+        if cut_time and timeout_time <= cut_time <= loss.interval.end:
+            return Cut(max((frame.unit.timestamp_us for client in viewers
+                            for each in list_deliveries(client, broadcasts)
                             if each.generation == generation and each.time < timeout_time
                             for frame in each.bundle.video_frames[-1:]), default=float("-inf")))
     return None

@@ -25,8 +25,6 @@ class Client:
     may_be_refused: bool = False
     is_abandoned: bool = False
     is_browser: bool = False
-    # Its first request continues a viewer that has been in more than one generation.
-    has_passed_cut: bool = False
 
     def get_request(self) -> PublishRequest | WatchRequest | None:
         message = self.events[0].message if self.events else None

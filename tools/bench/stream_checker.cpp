@@ -15,7 +15,7 @@ void StreamChecker::handle_accepted(const Cursor& cursor) {
   cursor_ = cursor;
   if (is_new_incarnation) {
     reference_.reset();
-    // The epochs on the two sides of a cut are not ordered.
+    // Only the pair of generation and epoch is ordered.
     for (TrackState* track : {&video_, &audio_, &captions_}) track->last_epochs = {};
   }
   for (TrackState* track : {&video_, &audio_, &captions_})

@@ -226,6 +226,13 @@ TEST_F(CheckerTest, ReportsASpliceThatRepeatsAUnitOrLacksTheReferences) {
   EXPECT_THAT(watch(), ElementsAre("duplicate_unit", "timestamp_regression", "undecodable_frame"));
 }
 
+TEST_F(CheckerTest, ReportsAViewerThatReturnsToAnEarlierGeneration) {
+  cut_log(1);
+  ViewerHistory viewer{.incarnation = generation};
+  checker.record_acceptance(viewer, channel);
+  EXPECT_THAT(watch(), ElementsAre("epoch_regression"));
+}
+
 TEST_F(CheckerTest, ReportsTwoLogsInOneTerm) {
   log.record_synced_entry(NodeId{3}, channel, LogIndex{1}, {Term{1}, EndRecord{}});
   EXPECT_THAT(watch(), ElementsAre("divergent_log"));

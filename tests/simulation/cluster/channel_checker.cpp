@@ -76,8 +76,12 @@ void ChannelChecker::record_loss(ChannelId channel, const LostRange& range, cons
 
 void ChannelChecker::record_acceptance(ViewerHistory& viewer, ChannelId incarnation) const {
   const ChannelId previous = std::exchange(viewer.incarnation, incarnation);
+  if (incarnation < previous) {
+    violations_.add("epoch_regression", "name={} {} comes from the later incarnation={}",
+                    config_.request.name, describe_viewer(viewer), to_integer(previous));
+  }
   if (previous != incarnation) {
-    // Players reset their decoder, and the epochs on the two sides of a cut are not ordered.
+    // Players reset their decoder, and only the pair of generation and epoch is ordered.
     viewer.decoder_epoch.reset();
     viewer.highest_epochs.clear();
   }
