@@ -223,10 +223,12 @@ bool ChannelChecker::has_lost_unit(ChannelId channel) const {
   });
 }
 
-size_t ChannelChecker::count_lost_units() const {
-  return std::ranges::count_if(source_units_, [](const auto& item) {
-    return item.second.outcome == UnitOutcome::acknowledged && item.second.is_in_loss_record;
-  });
+std::set<UnitKey> ChannelChecker::list_lost_units() const {
+  std::set<UnitKey> units;
+  for (const auto& [key, source] : source_units_) {
+    if (source.outcome == UnitOutcome::acknowledged && source.is_in_loss_record) units.insert(key);
+  }
+  return units;
 }
 
 void ChannelChecker::check_content(TrackIndex track, const OutputUnit& output, const SourceUnit& source) {

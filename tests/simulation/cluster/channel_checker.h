@@ -60,7 +60,7 @@ class ChannelChecker {
   /// Whether every disk of some acknowledged unit of `channel` was lost.
   bool has_lost_unit(ChannelId channel) const;
   /// The acknowledged units that a LossRecord names.
-  size_t count_lost_units() const;
+  std::set<UnitKey> list_lost_units() const;
   /// Reports the acknowledged units that `viewer` has passed, or has not got before a regular end, and the
   /// rejected units that it has got.
   void check_completeness(const ViewerHistory& viewer, bool has_regular_end) const;

@@ -90,6 +90,7 @@ void ChannelWorkload::check_end_state() {
                     "name={} has unit_count={} units without an outcome and no final refusal",
                     options_.request.name, get_outcome_count(UnitOutcome::unknown));
   }
+  check_lost_units_are_kept();
   for (const ViewerRecord& record : viewers_) {
     checker_.check_completeness(record.history, record.is_finished && !record.has_expired);
     if (record.is_finished) continue;
@@ -100,6 +101,26 @@ void ChannelWorkload::check_end_state() {
                     to_integer(record.history.incarnation), record.history.output_index, record.is_pinned,
                     record.viewer->get_cursor().value_or(Cursor{}).next_bundle, count_takeovers());
   }
+}
+
+void ChannelWorkload::check_lost_units_are_kept() {
+  std::set<UnitKey> units = checker_.list_lost_units();
+  if (units.empty() || may_have_expired(0us) || cluster_.count_wiped_replicas(current_incarnation_) > 1 ||
+      log_.has_rollback())
+    return;
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    for (const auto& [id, replica] : node.data.disk.replicas) {
+      if (replica.config.request.name != options_.request.name) continue;
+      for (const LogEntry& entry : replica.entries) {
+        if (const auto* record = std::get_if<UnitRecord>(&entry.record)) units.erase(UnitKey(record->unit));
+      }
+    }
+  }
+  if (units.empty()) return;
+  violations_.add("discarded_unit",
+                  "name={} source={} sequence={} unit_count={} is acknowledged and retained, but on no disk",
+                  options_.request.name, to_integer(units.begin()->source), units.begin()->sequence,
+                  units.size());
 }
 
 void ChannelWorkload::start_publisher() {

@@ -66,7 +66,7 @@ class ChannelWorkload {
   size_t count_takeovers() const;
   size_t count_lossy_takeovers() const;
   /// The acknowledged units that a LossRecord names.
-  size_t count_lost_units() const { return checker_.count_lost_units(); }
+  size_t count_lost_units() const { return checker_.list_lost_units().size(); }
   uint32_t get_session_count() const { return session_count_; }
   const std::deque<ViewerRecord>& get_viewers() const { return viewers_; }
   uint64_t get_outcome_count(UnitOutcome outcome) const { return outcome_counts_[to_integer(outcome)]; }
@@ -107,6 +107,8 @@ class ChannelWorkload {
   void handle_entry(NodeId node, ChannelId channel, LogIndex index, const LogEntry& entry);
   void record_gap(ViewerRecord& record) const;
   void handle_bundle(ViewerRecord& record, const Bundle& bundle);
+  /// A unit that a takeover has left out stays on a disk until its retention ends.
+  void check_lost_units_are_kept();
   void check_playout_delay(const Unit& unit);
   void handle_viewer_end(ViewerRecord& record, const std::optional<Error>& error);
   /// Two disks were wiped or a takeover was lossy, and no reachable replica can replay the bundle at

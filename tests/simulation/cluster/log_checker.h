@@ -32,6 +32,7 @@ class LogChecker {
   /// One of several disks of `channel` is lost, and no other has a log that ends after `surviving_end`.
   void record_disk_loss(ChannelId channel, EntryId surviving_end);
   void record_rollback() { has_rollback_ = true; }
+  bool has_rollback() const { return has_rollback_; }
   /// `record` is the first entry of `term`, and follows an entry of `previous_term`.
   void record_takeover(ChannelId channel, Term term, Term previous_term, const GenerationRecord& record);
 
