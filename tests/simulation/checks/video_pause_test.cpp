@@ -85,6 +85,19 @@ TEST_F(VideoPauseTest, DeltaFramesFollowALostQuorumInThePause) {
   run_for(500ms);
   interrupt_quorum();
   run_for(3s);
+  // In a short pause, a viewer starts at the last keyframe, with or without a takeover.
+  get_workload().add_live_viewer();
+  run_for(1s);
+  EXPECT_GT(get_workload().get_viewers().back().last_bundle_time, run->get_simulation().get_time() - 100ms);
+  run_for(4s);
+  expect_complete_video();
+}
+
+TEST_F(VideoPauseTest, ViewerStartsAtOnceInALongPauseAfterALostQuorum) {
+  start_pause(14s);
+  run_for(500ms);
+  interrupt_quorum();
+  run_for(8500ms);
   expect_immediate_start();
   run_for(4s);
   expect_complete_video();
