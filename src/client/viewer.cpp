@@ -5,6 +5,7 @@
 #include "base/core/lifetime.h"
 #include "client/lag_estimator.h"
 #include "client/reconnecting_connection.h"
+#include "protocol/client/lost_ranges.h"
 
 namespace tracksplit {
 namespace {
@@ -101,9 +102,8 @@ class Viewer::Impl {
   /// Omits the time for which the viewer has received units from an earlier generation.
   UnitsLost take_loss() {
     UnitsLost loss = std::exchange(next_loss_, {});
-    const TrackTimestamps& last = options_.last_timestamps;
     for (LostRange& range : loss.ranges) {
-      if (const auto timestamp = range.source == Source::video ? last.frame : last.packet)
+      if (const auto timestamp = find_complete_time(options_.last_timestamps, range.source))
         range.first_timestamp = std::max(range.first_timestamp, *timestamp + 1us);
     }
     std::erase_if(loss.ranges,

@@ -189,8 +189,10 @@ void BundleCache::evict_bundles(Instant now, Duration duration) {
     for (RenditionIndex index = 0; index < max_rendition_count && !entry.has_replay; ++index)
       video_sizes_[index] -= entry.get_video(index).size();
     video_duration_ -= entry.frame_duration;
-    for (size_t index = 0; index < outputs_.size(); ++index)
+    for (size_t index = 0; index < outputs_.size(); ++index) {
       outputs_[index].prefix_size -= entry.frame_prefixes[index].size();
+      add_timestamps(outputs_[index].evicted_timestamps, entry, index);
+    }
   }
   TRACKSPLIT_CHECK(!entries_.empty() || byte_count_ == 0);
 }
@@ -239,6 +241,18 @@ EncodedVideoPart BundleCache::make_video_part(BundleIndex index) const {
           .is_join_point = entry.is_join_point,
           .losses = entry.losses,
           .body = {entry.get_video(all_renditions)}};
+}
+
+void BundleCache::add_timestamps(TrackTimestamps& timestamps, const Entry& entry, size_t output_index) {
+  timestamps.add_units(decode<BundleAudio>(entry.get_audio(output_index)), {});
+  timestamps.frame = std::max(timestamps.frame, entry.frame_timestamp);
+}
+
+TrackTimestamps BundleCache::find_last_timestamps(size_t output_index, BundleIndex end) const {
+  TrackTimestamps result = outputs_[output_index].evicted_timestamps;
+  for (BundleIndex index = first_index_; index < end; ++index)
+    add_timestamps(result, get_entry(index), output_index);
+  return result;
 }
 
 bool BundleCache::has_references(BundleIndex index) const {

@@ -116,6 +116,8 @@ class BundleCache {
                      const BundleEdit& edit) const;
   /// Returns the video part that has filled the entry, apart from its stream and its arrival.
   EncodedVideoPart make_video_part(BundleIndex index) const;
+  /// Returns the timestamps of a viewer that has read the output up to `end`.
+  TrackTimestamps find_last_timestamps(size_t output_index, BundleIndex end) const;
   /// Returns the last bundle in `range` at which the rendition can start. Audio alone can start at any.
   std::optional<BundleIndex> find_keyframe(RenditionIndex rendition, BundleRange range) const;
   /// The cache has a keyframe or a join point at or before the cached `index`.
@@ -135,8 +137,11 @@ class BundleCache {
     BundleIndex join_point = no_join_point;
     /// The sum of the cached frame prefixes.
     size_t prefix_size = 0;
+    /// Of the evicted bundles. A track can pause for longer than the cache lasts.
+    TrackTimestamps evicted_timestamps;
   };
 
+  static void add_timestamps(TrackTimestamps& timestamps, const Entry& entry, size_t output_index);
   /// Fills in the entry's video.
   void split_video(Entry& entry, const EncodedVideoPart& part);
 

@@ -224,7 +224,7 @@ SharedFramesPointer Feed::collect_edited_frames(ViewerProtocol protocol, size_t 
 const TrackTimestamps& Feed::get_last_timestamps(size_t output_index, BundleIndex end) {
   end = std::min(end, cache_->get_received_end(output_index));
   const auto [item, is_new] = last_timestamps_.try_emplace({output_index, end});
-  if (is_new) item->second = find_last_timestamps(*cache_, output_index, end);
+  if (is_new) item->second = cache_->find_last_timestamps(output_index, end);
   return item->second;
 }
 

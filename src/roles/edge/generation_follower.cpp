@@ -28,12 +28,11 @@ void resume_splice(ViewerPosition& position, const Generations& generations, siz
 }
 
 ReadResult splice_viewer(ViewerPosition& position, const Generations& generations, size_t output_index) {
-  const ChannelId generation = position.get_generation();
-  const BundleIndex next_bundle = position.get_next_bundle().value_or(0);
+  const auto [generation, next_bundle] = position.get_sent_cursor();
   const BundleIndex shared_end = generations.get_shared_end(generation, output_index);
   const bool is_ancestor = generations.contains(generation);
-  BundleIndex first_bundle = std::min(next_bundle, shared_end);
-  if (!is_ancestor) first_bundle -= std::min(first_bundle, max_index_difference);
+  const BundleIndex first_bundle = std::min(next_bundle, shared_end);
+  const BundleIndex margin_size = is_ancestor ? 0 : std::min(first_bundle, max_index_difference);
 
   position.record_timestamps();
   TrackTimestamps timestamps = position.get_last_timestamps();
@@ -49,7 +48,7 @@ ReadResult splice_viewer(ViewerPosition& position, const Generations& generation
     }
     timestamps = {bound, bound, bound};
   }
-  position.start_generation(generations.get_latest(), first_bundle, timestamps);
+  position.start_generation(generations.get_latest(), {first_bundle - margin_size, first_bundle}, timestamps);
   return ReadAgain{};
 }
 
@@ -83,8 +82,7 @@ std::optional<ReadResult> follow_generation(ViewerPosition& position) {
     if (position.is_streaming() && !position.has_all_bundles() &&
         position.get_next_bundle() < position.get_generation_end())
       return std::nullopt;
-    if (auto error = position.attach_to_live_feed()) return std::move(*error);
-    return ReadAgain{};
+    return position.attach_to_live_feed();
   }
   const std::optional<size_t> output_index = position.find_output_index();
   if (!output_index || position.get_generation() == ChannelId::none) return std::nullopt;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/client/lost_ranges.h"
+
 namespace tracksplit {
 namespace {
 
@@ -43,7 +45,7 @@ BundleEdit Splice::add_bundle(const BundleCache& cache, size_t output_index, Bun
 bool Splice::skip_bundle(const BundleCache& cache, size_t output_index, BundleIndex index) {
   const BundleCache::Entry& entry = cache.get_entry(index);
   const auto is_missed = [this](const LostRange& range) {
-    return range.end_timestamp > (range.source == Source::video ? limits_.frame : limits_.packet);
+    return range.end_timestamp > find_complete_time(limits_, range.source);
   };
   Splice next = *this;
   const BundleEdit edit = next.add_bundle(cache, output_index, index);
@@ -73,17 +75,6 @@ BundleEdit::Video Splice::edit_video(const BundleCache& cache, BundleIndex index
   decoder_ = Decoder::has_references;
   limits_.frame.reset();
   return is_decodable ? BundleEdit::Video::unchanged : BundleEdit::Video::with_references;
-}
-
-TrackTimestamps find_last_timestamps(const BundleCache& cache, size_t output_index, BundleIndex end) {
-  TrackTimestamps result;
-  for (end = std::min(end, cache.get_received_end(output_index)); end > cache.get_first_index(); --end) {
-    const BundleCache::Entry& entry = cache.get_entry(end - 1);
-    result.add_units(decode<BundleAudio>(entry.get_audio(output_index)), {});
-    result.frame = std::max(result.frame, entry.frame_timestamp);
-    if (result.frame && result.packet && result.caption) break;
-  }
-  return result;
 }
 
 }  // namespace tracksplit

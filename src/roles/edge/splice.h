@@ -36,7 +36,4 @@ class Splice {
 /// Exceeds the source time by which a caption follows its audio, even while its stage starts or fails over.
 inline constexpr Duration max_caption_lag = 30s;
 
-/// Returns the timestamps of a viewer that has read the output's cached bundles before `end`.
-TrackTimestamps find_last_timestamps(const BundleCache& cache, size_t output_index, BundleIndex end);
-
 }  // namespace tracksplit

@@ -27,22 +27,30 @@ void ViewerPosition::start_reading(ChannelId channel, std::optional<BundleIndex>
   attach_to_live_feed();
 }
 
-void ViewerPosition::start_generation(ChannelId generation, BundleIndex first_bundle,
+void ViewerPosition::start_generation(ChannelId generation, BundleRange margin,
                                       const TrackTimestamps& last_timestamps) {
+  left_cursor_ = get_sent_cursor();
   state_ = State::seeking;
   generation_ = generation;
-  next_bundle_ = first_bundle;
+  next_bundle_ = margin.first;
+  margin_end_ = margin.end;
   request_.last_timestamps = last_timestamps;
   get_encoder().start_splice(Splice(last_timestamps));
   attach_to_feed(*feed_);
 }
 
-std::optional<Error> ViewerPosition::attach_to_live_feed() {
+bool ViewerPosition::skip_margin() {
+  if (state_ != State::seeking || next_bundle_ >= margin_end_) return false;
+  next_bundle_ = margin_end_;
+  return true;
+}
+
+ReadResult ViewerPosition::attach_to_live_feed() {
   const ChannelEntry* channel = context_.directory.find_channel(channel_);
   if (channel == nullptr)
     return context_.admission.make_redirect(writer_.get_protocol(), "the incarnation has left the directory");
   attach_to_feed(context_.feeds.get_live_feed(*channel, next_bundle_.has_value()));
-  return std::nullopt;
+  return ReadAgain{};
 }
 
 void ViewerPosition::record_timestamps() {

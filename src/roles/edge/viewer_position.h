@@ -34,10 +34,13 @@ class ViewerPosition {
 
   /// Without `first_bundle`, the viewer starts at a join point. `channel` must be in the directory.
   void start_reading(ChannelId channel, std::optional<BundleIndex> first_bundle);
-  /// Leaves the stream, to be spliced to `generation` after `last_timestamps`, from `first_bundle` on.
-  void start_generation(ChannelId generation, BundleIndex first_bundle,
-                        const TrackTimestamps& last_timestamps);
-  std::optional<Error> attach_to_live_feed();
+  /// Leaves the stream, to be spliced to `generation` after `last_timestamps`. Its first new unit may be in
+  /// `margin`, and is otherwise after it.
+  void start_generation(ChannelId generation, BundleRange margin, const TrackTimestamps& last_timestamps);
+  /// Returns false unless the viewer is seeking in the margin, whose bundles it can do without.
+  bool skip_margin();
+  /// Returns ReadAgain or an Error.
+  ReadResult attach_to_live_feed();
   void detach_from_feed();
   /// Moves to the live or a replay feed if that has the next bundle. Requires a cache.
   std::optional<ReadResult> select_next_feed();
@@ -58,6 +61,10 @@ class ViewerPosition {
   ChannelId get_channel() const { return channel_; }
   /// To which the next bundle belongs. None until the viewer is accepted, unless its cursor names one.
   ChannelId get_generation() const { return generation_; }
+  /// The position up to which the viewer has been sent bundles, as opposed to where it seeks.
+  Cursor get_sent_cursor() const {
+    return state_ == State::seeking ? left_cursor_ : Cursor{generation_, next_bundle_.value_or(0)};
+  }
   /// As of the last record_timestamps or change of the feed.
   const TrackTimestamps& get_last_timestamps() const { return request_.last_timestamps; }
   Feed& get_feed() const { return *feed_; }
@@ -93,6 +100,9 @@ class ViewerPosition {
   size_t output_index_ = 0;
   /// The feed's bundles from here to the next one have been sent.
   BundleIndex first_sent_bundle_ = 0;
+  /// While seeking.
+  Cursor left_cursor_;
+  BundleIndex margin_end_ = 0;
   ChannelId channel_ = ChannelId::none;
   ChannelId generation_ = ChannelId::none;
   Instant attach_time_;

@@ -12,7 +12,7 @@ Error make_redirect(const ViewerPosition& position, std::string reason) {
                                                         std::move(reason));
 }
 
-std::optional<ReadResult> check_feed_error(const ViewerPosition& position) {
+std::optional<ReadResult> check_feed_error(ViewerPosition& position) {
   const Feed& feed = position.get_feed();
   const FeedStatus& status = feed.get_status();
   // A pinned viewer waits for the mergers to return.
@@ -23,6 +23,7 @@ std::optional<ReadResult> check_feed_error(const ViewerPosition& position) {
                                         to_integer(position.get_channel()))};
   }
   if (!feed.get_error()) return std::nullopt;
+  if (position.skip_margin()) return position.attach_to_live_feed();
   if (feed.get_range() || (feed.has_diverged() && position.is_streaming())) return *feed.get_error();
   // The error of a live feed is not final for the viewer, whose cursor may still be valid at another edge.
   return make_redirect(position, feed.get_error()->message);
@@ -86,9 +87,10 @@ ReadResult read_cache(ViewerPosition& position, bool can_switch) {
 ReadResult read_feeds(ViewerPosition& position, SwitchAdvisor& advisor, bool can_switch) {
   ReadResult result = ReadAgain{};
   while (std::holds_alternative<ReadAgain>(result)) {
-    if (auto error = check_feed_error(position)) return std::move(*error);
-    if (auto verdict = check_route(position, advisor, can_switch)) return std::move(*verdict);
-    result = position.get_feed().get_cache() != nullptr ? read_cache(position, can_switch) : AwaitFeed{};
+    std::optional<ReadResult> verdict = check_feed_error(position);
+    if (!verdict) verdict = check_route(position, advisor, can_switch);
+    if (!verdict && position.get_feed().get_cache() != nullptr) verdict = read_cache(position, can_switch);
+    result = std::move(verdict).value_or(AwaitFeed{});
   }
   return result;
 }

@@ -273,6 +273,26 @@ TEST_P(TakeoverViewerTest, CursorOfAGenerationThatIsNoAncestorIsSpliced) {
   expect_each_unit_from(start_playback(make_resumption(second_generation, 170)), 170);
 }
 
+TEST_P(TakeoverViewerTest, CursorOfAGenerationThatIsNoAncestorNeedsNoEarlierHistory) {
+  stall_at(200);
+  view.channels.at(first_channel).generations.push_back({.id = second_generation});
+  take_over(third_generation, 190, 220);
+  channel.first_retained_index = 150;
+  expect_each_unit_from(start_playback(make_resumption(second_generation, 170)), 170);
+}
+
+TEST_P(TakeoverViewerTest, LossOfLaggingCaptionsIsNamed) {
+  stall_at(100);
+  channel.lost_count = 20;
+  take_over(second_generation, 60, 100);
+  ViewerOptions options = make_resumption(first_channel, 100);
+  options.last_timestamps.caption = get_scripted_time(70);
+  const Playback& playback = start_playback(options);
+  expect_each_unit_from(playback, 100);
+  const LostRange range{Source::audio, get_scripted_time(70) + 1us, get_scripted_time(80)};
+  EXPECT_THAT(playback.losses, ElementsAre(std::pair(0, range)));
+}
+
 TEST_P(TakeoverViewerTest, SpliceIsResumedAtAnotherEdge) {
   stall_at(50);
   take_over(second_generation, 40, 70);
