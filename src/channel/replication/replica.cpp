@@ -67,7 +67,8 @@ void Replica::append(const LogEntry& entry) {
 void Replica::send_append_reply(NodeId peer, AppendReply reply) {
   reply.channel = log_.get_channel();
   reply.term = get_term();
-  if (!is_recovering() && !environment_.is_draining && !environment_.is_store_congested) {
+  if (!is_recovering() && !environment_.is_draining && !environment_.is_store_congested &&
+      (!log_.get_state().is_history_missing || log_.has_head())) {
     reply.cut_off_mask = environment_.suspected_cut_off_mask;
     reply.can_lead = reply.cut_off_mask == 0;
   }
@@ -107,7 +108,7 @@ void Replica::handle_message(NodeId peer, const HistoryReply& message) {
 
 void Replica::handle_read(const LogRead& read, LogSuffix suffix) {
   if (read.purpose == LogRead::Purpose::recovery) {
-    log_.allow_skip(suffix);
+    log_.allow_skip(suffix, log_.find_head_base());
     environment_.send(read.peer, RecoveryEntries{log_.get_channel(), read.token, get_term(),
                                                  log_.get_last_entry(), std::move(suffix)});
   } else if (is_leader()) {
@@ -196,7 +197,7 @@ bool Replica::flush() {
 bool Replica::can_campaign() const {
   const Membership& membership = log_.get_membership();
   // Without the generation's record, the membership is that of a sealed generation.
-  return !is_recovering() && log_.get_generation() == get_generation_number(get_term()) &&
+  return !is_recovering() && log_.get_generation() == get_generation_number(get_term()) && log_.has_head() &&
          is_voter(membership, environment_.self) && !lacks_second_disk(environment_, membership, placement_);
 }
 

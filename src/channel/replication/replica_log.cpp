@@ -44,13 +44,7 @@ ReplicaLog::ReplicaLog(StoredReplica stored)
 
 LogIndex ReplicaLog::get_recorded_commit_index() const {
   const auto& checkpoints = outline_.get_checkpoints();
-  if (checkpoints.empty()) return LogIndex{};
-  // A base never passes the entries that the latest committed checkpoint needs, so the first checkpoint that
-  // can be replayed from it is committed too.
-  const auto first = std::ranges::find_if(
-      checkpoints, [this](const auto& item) { return item.value.replay_from > get_base_index(); });
-  const bool has_first = get_base_index() != LogIndex{} && first != checkpoints.end();
-  return std::max(checkpoints.back().value.commit_index, has_first ? first->index : get_base_index());
+  return checkpoints.empty() ? LogIndex{} : checkpoints.back().value.commit_index;
 }
 
 size_t ReplicaLog::count_checkpoints(LogIndex max_index) const {
@@ -67,9 +61,9 @@ LogIndex ReplicaLog::find_replay_base(LogIndex max_index, size_t checkpoint_coun
                   outline_.get_checkpoints()[count - checkpoint_count].value.replay_from - 1);
 }
 
-void ReplicaLog::allow_skip(LogSuffix& suffix) const {
+void ReplicaLog::allow_skip(LogSuffix& suffix, LogIndex max_index) const {
   const auto [term, index] = suffix.previous;
-  if (index >= get_base_index() && index <= find_head_base() && get_entry_term(index) == term)
+  if (index >= get_base_index() && index <= max_index && get_entry_term(index) == term)
     suffix.base_membership = outline_.get_membership_at(index);
 }
 

@@ -54,7 +54,7 @@ class ReplicaLog {
   const Membership& get_membership() const { return outline_.get_membership_at(get_last_index()); }
   /// Returns the start of the head: the index after which a replica needs every entry in order to lead.
   LogIndex find_head_base() const { return find_replay_base(commit_index_, 1); }
-  /// False while the replica receives the entries before its first checkpoint.
+  /// False while the replica lacks entries that each of its checkpoints needs.
   bool has_head() const {
     return find_checkpoint(std::numeric_limits<BundleIndex>::max(), get_last_index()).has_value();
   }
@@ -66,8 +66,9 @@ class ReplicaLog {
   LogIndex get_recorded_commit_index() const;
   /// The number of the generation of the last entry.
   uint32_t get_generation() const { return get_generation_number(get_last_entry().term); }
-  /// Lets the receiver start its log with `suffix`, unless that omits part of the head.
-  void allow_skip(LogSuffix& suffix) const;
+  /// Lets the receiver start its log with `suffix`, unless that omits an entry after `max_index`, which must
+  /// be committed.
+  void allow_skip(LogSuffix& suffix, LogIndex max_index) const;
   /// Returns the latest checkpoint up to `max_index` from which a replay releases `bundle`, zero for the
   /// start of the log, or nothing if that bundle is not on this disk.
   std::optional<LogIndex> find_checkpoint(BundleIndex bundle, LogIndex max_index) const;

@@ -88,7 +88,7 @@ void Replicator::restart_follower(NodeId peer) {
 
 void Replicator::send_suffix(Follower& follower, LogSuffix suffix) {
   follower.next_index = suffix.previous.index + suffix.entries.count + 1;
-  if (follower.catch_up_slot != nullptr) log_.allow_skip(suffix);
+  if (follower.catch_up_slot != nullptr) log_.allow_skip(suffix, find_skip_index());
   environment_.send(follower.node,
                     Append{log_.get_channel(), log_.get_state().term, follower.round, log_.get_commit_index(),
                            follower.is_needed, std::move(suffix), is_isolated_});
@@ -122,6 +122,15 @@ bool Replicator::is_needed_for_commit(NodeId peer) const {
   return is_voter(membership, peer) && !environment_.is_quorum(membership, is_counted);
 }
 
+// Viewers wait for a generation's first commit, and its new voters are empty. They therefore fetch even the
+// head afterwards, with the history, and cannot lead until then.
+LogIndex Replicator::find_skip_index() const {
+  const LogIndex commit_index = log_.get_commit_index();
+  const bool awaits_first_commit =
+      get_generation_number(log_.get_entry_term(commit_index)) < log_.get_generation();
+  return awaits_first_commit ? commit_index : log_.find_head_base();
+}
+
 void Replicator::continue_catch_up(Follower& follower) {
   if (follower.is_reading || follower.synced_index < follower.awaited_index) return;
   follower.next_index = std::max(follower.next_index, log_.get_base_index() + 1);
@@ -139,7 +148,7 @@ void Replicator::continue_catch_up(Follower& follower) {
         transfer == Transfer::head ? environment_.work_budget.try_send_head() : nullptr;
     if (transfer == Transfer::head && follower.head_chunk_time == nullptr)
       return follower.catch_up_slot.reset();
-    follower.next_index = std::max(follower.next_index, log_.find_head_base() + 1);
+    if (follower.next_index <= log_.find_head_base() + 1) follower.next_index = find_skip_index() + 1;
   }
 
   environment_.extend_head_copy();

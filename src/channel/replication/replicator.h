@@ -76,6 +76,8 @@ class Replicator {
   void stream_entries(Follower& follower);
   uint64_t make_read_token(const Follower& follower) const;
   bool is_needed_for_commit(NodeId peer) const;
+  /// Returns the last entry that a follower may skip.
+  LogIndex find_skip_index() const;
   void continue_catch_up(Follower& follower);
 
   ReplicaEnvironment& environment_;

@@ -123,7 +123,7 @@ TEST_F(ReplicaLogTest, CopiedHistoryExpiresWhenItsOriginalDoes) {
                                         .commit_index = LogIndex{11}}});
   sync();
   LogSuffix head = log.get_cached_suffix(log.find_head_base() + 1, 1000);
-  log.allow_skip(head);
+  log.allow_skip(head, log.find_head_base());
   ReplicaLog copy({.config = log.get_config()});
   ASSERT_TRUE(copy.merge_suffix(head));
   EXPECT_EQ(copy.find_checkpoint(60, LogIndex{11}), std::nullopt);
@@ -199,7 +199,7 @@ TEST_F(ReplicaLogTest, OutdatedLogAcceptsTheHeadThatTheCheckpointsProveCommitted
   ASSERT_EQ(log.find_head_base(), LogIndex{8});
 
   LogSuffix head = log.get_cached_suffix(log.find_head_base() + 1, 1000);
-  log.allow_skip(head);
+  log.allow_skip(head, log.find_head_base());
   ASSERT_TRUE(outdated.merge_suffix(head));
   EXPECT_EQ(outdated.get_last_entry(), log.get_last_entry());
 }
