@@ -76,13 +76,21 @@ void ChannelChecker::record_loss(ChannelId channel, const LostRange& range, cons
 
 void ChannelChecker::record_acceptance(ViewerHistory& viewer, ChannelId incarnation) const {
   const ChannelId previous = std::exchange(viewer.incarnation, incarnation);
+  if (incarnation < previous) {
+    violations_.add("epoch_regression", "name={} {} comes from the later incarnation={}",
+                    config_.request.name, describe_viewer(viewer), to_integer(previous));
+  }
   if (previous != incarnation) {
-    // Players reset their decoder, and the epochs on the two sides of a cut are not ordered.
+    // Players reset their decoder, and only the pair of generation and epoch is ordered.
     viewer.decoder_epoch.reset();
     viewer.highest_epochs.clear();
   }
   if (log_.count_lossy_takeovers(log_.find_channel(incarnation)) > 0) {
     for (const auto& [track, units] : viewer.tracks) viewer.spliced_tracks.insert(track);
+    // The edge also removes the lagging captions of the audio before the viewer's first bundle.
+    const OutputConfig& output = config_.outputs[viewer.output_index];
+    if (output.caption_track && viewer.tracks.contains(output.audio_track))
+      viewer.spliced_tracks.insert(*output.caption_track);
   }
 }
 
@@ -219,10 +227,12 @@ bool ChannelChecker::has_lost_unit(ChannelId channel) const {
   });
 }
 
-size_t ChannelChecker::count_lost_units() const {
-  return std::ranges::count_if(source_units_, [](const auto& item) {
-    return item.second.outcome == UnitOutcome::acknowledged && item.second.is_in_loss_record;
-  });
+std::set<UnitKey> ChannelChecker::list_lost_units() const {
+  std::set<UnitKey> units;
+  for (const auto& [key, source] : source_units_) {
+    if (source.outcome == UnitOutcome::acknowledged && source.is_in_loss_record) units.insert(key);
+  }
+  return units;
 }
 
 void ChannelChecker::check_content(TrackIndex track, const OutputUnit& output, const SourceUnit& source) {
