@@ -85,6 +85,16 @@ class AdaptiveSenderTest : public testing::Test {
     return period;
   }
 
+  /// As after a takeover. Returns how many decode-only frames the viewer then gets within a second.
+  size_t splice_viewer(size_t kbps) {
+    encoder.start_splice(Splice(feed.get_last_timestamps(0, next_bundle)));
+    sender.start_stream();
+    const size_t first_frame = frames.size();
+    run_link(kbps, 1s);
+    return std::ranges::count_if(std::span(frames).subspan(first_frame),
+                                 [](const Unit& frame) { return frame.has_flag(unit_flags::decode_only); });
+  }
+
   /// Each shown picture is closer to the best rendition's picture of its time than to another.
   void expect_correct_pictures() {
     run_ends.push_back(frames.size());
@@ -239,6 +249,14 @@ TEST_F(AdaptiveSenderTest, SendsAReplayOnASlowLinkInTheLowestRendition) {
   const Period period = run_link(1000, 8s);
   EXPECT_THAT(period.renditions, ElementsAre(2, 1));
   EXPECT_LT(period.max_lag, 300ms);
+  expect_correct_pictures();
+}
+
+TEST_F(AdaptiveSenderTest, SplicesInTheViewersRendition) {
+  start_viewer();
+  ASSERT_THAT(run_link(400, 6250ms).renditions, ElementsAre(2));
+  EXPECT_GT(splice_viewer(400), 0);
+  EXPECT_THAT(run_link(400, 2s).renditions, IsEmpty());
   expect_correct_pictures();
 }
 
