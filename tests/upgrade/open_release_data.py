@@ -50,7 +50,8 @@ def check_units(viewer: Viewer, acknowledged_counts: list[int]) -> None:
 async def resume_channel(cluster: StoredCluster, expected: dict[str, Any]) -> None:
     """The encoder has survived the upgrade, and continues its session."""
     publisher = cluster.create_publisher("resumed")
-    publisher.request = PublishRequest(**expected["requests"]["resumed"])
+    publisher.request = PublishRequest(**{key: value for key, value in expected["requests"]["resumed"].items()
+                                          if key in PublishRequest._fields})
     publisher.request = publisher.request._replace(attempt=publisher.request.attempt + 1000)
     frame_count = expected["acknowledged_counts"]["resumed"][VIDEO]
     cluster.start_client(publisher)

@@ -47,10 +47,8 @@ async def list_replicas(cluster: StoredCluster, channel: str) -> list[Node]:
 
 async def lose_quorum(cluster: StoredCluster) -> None:
     publisher = await start_channel(cluster, "continued")
-    incarnation = publisher.request.resumed_incarnation
     majority = (await list_replicas(cluster, "continued"))[:2]
     await asyncio.gather(*(node.kill_process() for node in majority))
-    await wait_until(lambda: publisher.request.resumed_incarnation > incarnation)
     await publish_frames(publisher, 45)
     for node in majority:
         node.start_process()
