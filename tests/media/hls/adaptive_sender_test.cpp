@@ -87,7 +87,7 @@ class AdaptiveSenderTest : public testing::Test {
 
   /// As after a takeover. Returns how many decode-only frames the viewer then gets within a second.
   size_t splice_viewer(size_t kbps) {
-    encoder.start_splice(Splice(feed.get_last_timestamps(0, next_bundle)));
+    encoder.start_splice(Splice({.frame = feed.get_last_timestamps(0, next_bundle).frame}));
     sender.start_stream();
     const size_t first_frame = frames.size();
     run_link(kbps, 1s);
