@@ -17,6 +17,15 @@ void DurableTimeline::follow_entry(const ChannelEntry& entry) {
   previous_end_ = entry.previous_end;
 }
 
+void DurableTimeline::log_possible_loss() {
+  if (!log_.input.is_timeline_unconfirmed || floor_ <= log_.input.find_last_timestamp()) return;
+  LossRecord loss;
+  for (const Source source : all_sources) {
+    if (log_.has_source(source)) loss.ranges.push_back({source, log_.get_loss_start(source), *floor_});
+  }
+  log_.append(std::move(loss));
+}
+
 std::optional<SourceTime> DurableTimeline::skip_to_floor() {
   if (!log_.input.is_timeline_unconfirmed) return std::nullopt;
   const std::optional<SourceTime> last_timestamp = log_.input.find_last_timestamp();
@@ -24,11 +33,7 @@ std::optional<SourceTime> DurableTimeline::skip_to_floor() {
     log_.append(TimelineConfirmationRecord{});
     return std::nullopt;
   }
-  LossRecord loss;
-  for (const Source source : all_sources) {
-    if (log_.has_source(source)) loss.ranges.push_back({source, log_.get_loss_start(source), *floor_});
-  }
-  log_.append(std::move(loss));
+  log_possible_loss();
   for (const Source source : all_sources) {
     if (*floor_ > log_.input.sources[source].gap_until) log_.append(GapRecord{source, *floor_});
   }

@@ -21,6 +21,8 @@ class DurableTimeline {
     return session_id == session_id_ ? std::optional(timestamp_offset_) : std::nullopt;
   }
 
+  /// If a cut has left the end of the timeline unknown, it logs everything after the log's units as lost.
+  void log_possible_loss();
   /// Call it before a session gets a new offset. If a cut has left the end of the timeline unknown, it logs a
   /// skip past everything that viewers may have received, and returns the time after that.
   std::optional<SourceTime> skip_to_floor();

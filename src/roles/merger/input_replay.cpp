@@ -51,6 +51,7 @@ PerSource<uint64_t> InputReplay::get_next_sequence(const ReplayOffer& offer) con
 }
 
 void InputReplay::handle_message(Link& link, const ReplayOffer& offer) {
+  if (offer.session_id == log_.input.session_id) offered_session_id_ = offer.session_id;
   if (!lacks_input(offer)) return;
   const bool is_connected = offer.stream.serial != 0;
   // Viewers know only from a cut that the bundles of these units change.
@@ -124,6 +125,7 @@ void InputReplay::log_ready_sessions(const std::function<bool(uint64_t)>& is_awa
     if (lacks_input(offer)) {
       if (session->is_log_behind || !complete_session(*session, is_awaited(offer.session_id))) return;
       ReplayLogger(log_, timeline_, gaps_, session->replay).log_session();
+      offered_session_id_ = offer.session_id;
       if (const auto last_timestamp = log_.input.find_last_timestamp())
         replayed_output_ = {offer.released_time, *last_timestamp};
     }

@@ -37,6 +37,10 @@ class InputReplay {
   std::optional<ReplayedOutput> take_replayed_output() {
     return std::exchange(replayed_output_, std::nullopt);
   }
+  /// An ingest has told this leader how far the log's session had come.
+  bool has_confirmed_session() const {
+    return offered_session_id_ != 0 && offered_session_id_ == log_.input.session_id;
+  }
   /// No other input may be logged meanwhile.
   bool is_active() const { return !sessions_.empty(); }
   /// An ingest may still offer the end of a session whose connection has closed.
@@ -81,6 +85,7 @@ class InputReplay {
   /// By then, the ingests that run have heard of this leader.
   Instant offer_deadline_;
   std::vector<Session> sessions_;
+  uint64_t offered_session_id_ = 0;
   std::optional<ReplayedOutput> replayed_output_;
 };
 

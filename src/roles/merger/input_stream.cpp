@@ -275,6 +275,8 @@ void InputStream::check_pause() {
 void InputStream::end_stream() {
   is_end_deferred_ = replay_.is_active() || replay_.awaits_offers();
   if (input_.is_ended || is_end_deferred_) return;
+  // A session that an ingest has replayed is taken to be complete.
+  if (!replay_.has_confirmed_session()) timeline_.log_possible_loss();
   log_.append(EndRecord{});
   if (publisher_) publisher_->progress.queue_progress(log_.state);
 }

@@ -363,6 +363,15 @@ TEST_F(InputReplayTest, StopWaitsForTheReplay) {
   input->end_stream();
   expect_units(0, 20);
   EXPECT_TRUE(get_input().is_ended);
+  EXPECT_THAT(list_losses(), IsEmpty());
+}
+
+TEST_F(InputReplayTest, EndWithoutAnOfferNamesWhatTheCutMayHaveLost) {
+  start_leader(10);
+  tick_for(61s);
+  EXPECT_TRUE(get_input().is_ended);
+  EXPECT_THAT(list_losses(), ElementsAre(LostRange{Source::video, get_time(9) + 1us, floor},
+                                         LostRange{Source::audio, get_time(9) + 1us, floor}));
 }
 
 TEST_F(InputReplayTest, UnitBeforeTheReplayedOnesIsRefused) {
