@@ -1,6 +1,7 @@
 #include "client/unit_ring.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace tracksplit {
 namespace {
@@ -73,6 +74,19 @@ void UnitRing::drop_first_unit(Source source) {
   payload_byte_count_ -= unit.payload.size();
   summary_.expired_end[source] = unit.sequence + 1;
   entries_[source].pop_front();
+}
+
+uint64_t UnitRing::find_replay_start(SourceTime timestamp, size_t max_byte_count) const {
+  std::optional<uint64_t> start;
+  size_t byte_count = 0;
+  for (const Entry& entry : entries_.video | std::views::reverse) {
+    const Unit& frame = entry.stamped.unit;
+    if (frame.timestamp > timestamp) continue;
+    byte_count += frame.payload.size();
+    if (start && byte_count > max_byte_count) return *start;
+    if (frame.has_flag(unit_flags::keyframe)) start = frame.sequence;
+  }
+  return 0;
 }
 
 std::vector<StampedUnit> UnitRing::list_units(const PublishReplayRequest& range) const {

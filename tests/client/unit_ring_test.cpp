@@ -98,6 +98,14 @@ TEST_F(UnitRingTest, UnitsOfAnotherIngestLeaveAHole) {
   EXPECT_EQ(ring.get_summary().expired_end, PerSource<uint64_t>{});
 }
 
+TEST_F(UnitRingTest, ReplayStartsAtTheEarliestKeyframeWithinTheBudget) {
+  add_units(0, 50);
+  EXPECT_EQ(ring.find_replay_start(SourceTime(4500ms), 0), 40);
+  EXPECT_EQ(ring.find_replay_start(SourceTime(4500ms), 26 * payload.size()), 20);
+  EXPECT_EQ(ring.find_replay_start(SourceTime(4500ms), 46 * payload.size()), 0);
+  EXPECT_EQ(ring.find_replay_start(SourceTime(3900ms), 0), 20);
+}
+
 TEST_F(UnitRingTest, SizeIsBounded) {
   payload = Bytes::allocate(max_payload_size);
   add_units(0, 30);

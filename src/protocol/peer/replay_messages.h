@@ -34,6 +34,9 @@ struct ReplayRequest {
   PublishReplayRequest range;
   /// Otherwise the ingest answers from its own ring.
   bool is_for_publisher = false;
+  /// Set if the log has no unit: viewers have received the frames before this time, which includes the
+  /// session's offset. The ingest may treat those as expired.
+  std::optional<SourceTime> delivered_time;
 };
 
 struct ReplayUnit {

@@ -1,6 +1,13 @@
 #include "roles/ingest/session_history.h"
 
 namespace tracksplit {
+namespace {
+
+/// Of the frames that viewers have received. They serve only a viewer that is behind and leaves its edge, and
+/// the live frames wait while they are copied to every replica and edge.
+constexpr size_t max_delivered_byte_count = 256 * 1024;
+
+}  // namespace
 
 void SessionHistory::advance_end(const PerSource<uint64_t>& end_sequence) {
   for (const Source source : all_sources)
@@ -71,15 +78,23 @@ void SessionHistory::send_offer(Link& link, const StreamKey& stream, bool has_pu
 }
 
 void SessionHistory::send_replay(Link& link, const ReplayRequest& request) const {
-  for (StampedUnit& stamped : ring_.list_units(request.range))
+  PublishReplayRequest range = request.range;
+  PublishReplayEnd summary = ring_.get_summary();
+  if (const auto offset = offer_.settled.timestamp_offset; offset && request.delivered_time) {
+    const uint64_t start =
+        ring_.find_replay_start(*request.delivered_time - *offset, max_delivered_byte_count);
+    range.first_sequence.video = std::max(range.first_sequence.video, start);
+    summary.expired_end.video = std::max(summary.expired_end.video, start);
+  }
+  for (StampedUnit& stamped : ring_.list_units(range))
     link.send(ReplayUnit{request.stream, request.session_id, std::move(stamped)});
   for (const Source source : all_sources) {
     const auto& units = abandoned_units_[source];
-    for (auto item = units.lower_bound(request.range.first_sequence[source]);
-         item != units.end() && item->first < request.range.end_sequence[source]; ++item)
+    for (auto item = units.lower_bound(range.first_sequence[source]);
+         item != units.end() && item->first < range.end_sequence[source]; ++item)
       link.send(ReplayUnit{request.stream, request.session_id, item->second});
   }
-  link.send(ReplayEnd{request.stream, request.session_id, ring_.get_summary()});
+  link.send(ReplayEnd{request.stream, request.session_id, std::move(summary)});
 }
 
 }  // namespace tracksplit

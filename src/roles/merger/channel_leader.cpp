@@ -127,7 +127,7 @@ void ChannelLeader::publish_committed() {
   output_meter_.observe_commit(commit_index, runtime_.now());
   attribution_.observe_pauses(runtime_.get_paused_time(), runtime_.now());
   attribution_.observe_commit(commit_index, runtime_.now());
-  input_.acknowledge_units(commit_index);
+  input_.acknowledge_units(commit_index, [this] { return outputs_.has_lagging_subscriber(); });
   outputs_.publish(commit_index);
   outputs_.announce_suspension(state_.get_input().suspension_reason);
 }

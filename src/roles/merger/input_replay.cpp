@@ -50,6 +50,13 @@ PerSource<uint64_t> InputReplay::get_next_sequence(const ReplayOffer& offer) con
   return offer.session_id == log_.input.session_id ? log_.input.get_next_sequences() : offer.first_sequence;
 }
 
+// A log that has survived gets every unit, because its recording would otherwise have a hole.
+std::optional<SourceTime> InputReplay::find_delivered_time(const ReplayOffer& offer) const {
+  if (log_.has_unit() || !offer.released_time) return std::nullopt;
+  // The last bundles may not have reached the edges, and an edge may fail with those that are not due.
+  return *offer.released_time - reply_timeout_ / 2 - log_.state.get_config().request.playout_delay;
+}
+
 void InputReplay::handle_message(Link& link, const ReplayOffer& offer) {
   if (offer.session_id == log_.input.session_id) offered_session_id_ = offer.session_id;
   if (!lacks_input(offer)) return;
@@ -69,8 +76,10 @@ void InputReplay::handle_message(Link& link, const ReplayOffer& offer) {
   session->is_log_behind |= is_log_behind;
   if (session->is_log_behind) return link.send(LogBehind{offer.stream});
   // Another ingest may yet offer a later end, for units that this one has forwarded.
-  link.send(
-      ReplayRequest{offer.stream, offer.session_id, {get_next_sequence(offer), {UINT64_MAX, UINT64_MAX}}});
+  link.send(ReplayRequest{.stream = offer.stream,
+                          .session_id = offer.session_id,
+                          .range = {get_next_sequence(offer), {UINT64_MAX, UINT64_MAX}},
+                          .delivered_time = find_delivered_time(session->replay.get_offer())});
 }
 
 void InputReplay::handle_message(Link& /*link*/, ReplayUnit message) {

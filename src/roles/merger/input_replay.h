@@ -74,6 +74,8 @@ class InputReplay {
   /// True if the cut has removed the session, and no later one has begun.
   bool is_cut_session(const ReplayOffer& offer) const;
   PerSource<uint64_t> get_next_sequence(const ReplayOffer& offer) const;
+  /// See ReplayRequest.
+  std::optional<SourceTime> find_delivered_time(const ReplayOffer& offer) const;
   std::vector<Session>::iterator find_earliest_session();
   /// Returns false while more of `session` may arrive, and asks its publisher when that is due.
   bool complete_session(Session& session, bool is_awaited);

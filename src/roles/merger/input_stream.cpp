@@ -222,7 +222,7 @@ bool InputStream::is_successor_waiting() const {
          backups_.has_waiting_backup(runtime_.get_observed_time());
 }
 
-void InputStream::acknowledge_units(LogIndex commit_index) {
+void InputStream::acknowledge_units(LogIndex commit_index, const std::function<bool()>& is_delivery_lagging) {
   timeline_.record_commit(commit_index);
   if (!publisher_ || !publisher_->progress.has_uncommitted()) return;
   InputProgress common{.stream = publisher_->route.stream,
@@ -230,7 +230,7 @@ void InputStream::acknowledge_units(LogIndex commit_index) {
                        .replay_duration = compute_replay_duration(log_.state)};
   if (!input_.suspension_reason.empty())
     common.suspension = {input_.suspension_reason, units_.get_idle_time()};
-  publisher_->progress.send_committed(*publisher_->route.link, common, commit_index);
+  publisher_->progress.send_committed(*publisher_->route.link, common, commit_index, is_delivery_lagging);
 }
 
 void InputStream::handle_tick() {

@@ -36,7 +36,8 @@ class InputStream {
   /// Logs the waiting units that the pacers allow.
   void admit_units();
   std::optional<ReplayedOutput> take_replayed_output() { return replay_.take_replayed_output(); }
-  void acknowledge_units(LogIndex commit_index);
+  /// See ProgressReporter::send_committed.
+  void acknowledge_units(LogIndex commit_index, const std::function<bool()>& is_delivery_lagging = {});
   /// Ends the stream if its publisher has been away or idle for too long, and outputs the last units of a
   /// silent one.
   void handle_tick();

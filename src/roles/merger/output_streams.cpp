@@ -127,6 +127,12 @@ uint32_t OutputStreams::count_viewers() const {
   return viewer_count;
 }
 
+bool OutputStreams::has_lagging_subscriber() const {
+  return std::ranges::any_of(subscriptions_, [](const Subscription& item) {
+    return !item.is_closed && (!item.is_live || !item.link->is_responsive());
+  });
+}
+
 void OutputStreams::publish(LogIndex commit_index) {
   for (Subscription& subscription : subscriptions_) {
     if (subscription.link->get_queued_size() > max_queued_size) subscription.is_live = false;

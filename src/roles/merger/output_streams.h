@@ -33,6 +33,8 @@ class OutputStreams {
   void close_all(const Link& link);
   void handle_audience(const Link& link, const ReportAudience& report);
   uint32_t count_viewers() const;
+  /// Some subscriber may lack bundles that were released a while ago.
+  bool has_lagging_subscriber() const;
   size_t size() const { return subscriptions_.size(); }
   void prefetch_members() const { prefetch_elements(subscriptions_); }
 

@@ -32,7 +32,8 @@ void ProgressReporter::queue_progress(const MergeState& state) {
                           has_released ? std::optional(outputs.slowest_time) : std::nullopt});
 }
 
-void ProgressReporter::send_committed(Link& link, const InputProgress& common, LogIndex commit_index) {
+void ProgressReporter::send_committed(Link& link, const InputProgress& common, LogIndex commit_index,
+                                      const std::function<bool()>& is_delivery_lagging) {
   // Most acknowledgements then need no extension.
   constexpr Duration release_report_step = 100ms;
   const auto is_next_committed = [&] {
@@ -48,7 +49,8 @@ void ProgressReporter::send_committed(Link& link, const InputProgress& common, L
     if (!message.progress.is_ended) message.end_cause.reset();
     message.term = std::exchange(term_, {});
     message.replaced_session_ids = std::exchange(replaced_session_ids_, {});
-    if (queued.released_time >= reported_release_time_ + release_report_step)
+    if (queued.released_time >= reported_release_time_ + release_report_step &&
+        !(is_delivery_lagging && is_delivery_lagging()))
       message.released_time = reported_release_time_ = *queued.released_time;
     link.send(message);
   }

@@ -18,7 +18,9 @@ class ProgressReporter {
   /// The progress of `state` is reported when its last entry is committed.
   void queue_progress(const MergeState& state);
   /// `common` has the fields that do not depend on the progress. Its `end_cause` is sent only with the end.
-  void send_committed(Link& link, const InputProgress& common, LogIndex commit_index);
+  /// InputProgress::released_time rests while the optional `is_delivery_lagging` returns true.
+  void send_committed(Link& link, const InputProgress& common, LogIndex commit_index,
+                      const std::function<bool()>& is_delivery_lagging);
   bool has_uncommitted() const { return !uncommitted_.empty(); }
   void prefetch_back() const { uncommitted_.prefetch_back(); }
 
