@@ -24,15 +24,13 @@ surprise: the rules for the first six were safe with two takeovers, and with one
 `payloads.pml` confirmed the conditions on denials, and added one: the entries that a new leader inherits need two payloads before its own
 first entry commits them. With three voters a denial in the old term happens to be harmless, so a test with three would hide that bug.
 
-## Not solved
+## What the model left open
 
-- **An ingest forgets its seal** when it fails. If the publisher then reaches an ingest on the old majority's side, that side acknowledges
-  units again. The publisher should present the highest generation that it knows, and a resuming ingest should ask a coordinator if it reaches
-  one. A window remains, so units beyond a cut must be kept until their retention ends, and the next takeover must replay them.
-- **A restored etcd can issue a generation twice,** if the nodes that know the first one are unreachable. A generation must be unique by
-  construction, like an incarnation id, and not a counter. This is argued, not modelled.
-- **Membership changes** are not modelled. The majority that makes a takeover lossless must be that of the most current answer's membership,
-  joint or not, as in the restart rule; etcd's placement can be ahead of it.
+| Point | In the code | What remains |
+| --- | --- | --- |
+| An ingest forgets its seal when it fails | The seal is the generation in the ingest's directory, or the highest term that the publisher presents. A merger that is left out archives its replica | A publisher that has not heard of the generation, at an ingest on the old majority's side, gets acknowledgements there. The new generation gets those units only if a ring still has them when that ingest or publisher reaches it |
+| A restored etcd can issue a generation twice | The number exceeds every reported term, and the first term has 18 random bits. A recovery leader that meets a log of its own number gives up | Argued, not modelled. Two such generations that never meet both run, like the two sides of any cut |
+| Membership changes | The majority is that of the most current answer's membership, joint or not, which is the rule of an election. The coordinator moves no replica until the generation's record is committed | Argued, and tested by the simulator, but not modelled |
 
 ## Searches
 
