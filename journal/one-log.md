@@ -23,8 +23,8 @@ Only the chosen one was built. [A model](takeover-model.md) corrected the protoc
 | The generation record starts a replay, and a message ends it | The ingest offers its settled input to every new leader, which asks for what its log lacks. No state of the replay is logged, so a leader that fails in the middle needs no special case |
 | A generation is a counter in the high bits of the term | Its first term also has 18 random bits. If a restored etcd issues a number twice, the two logs still differ in their terms, and a recovery leader that meets the other one gives up |
 | Truncation copies the units beyond a cut into a side replica | Without a survivor, the whole log is beyond the cut. One record of the write-ahead log renames the old replica instead, so a returning zone copies nothing |
-| Entries up to a replica's base match those of any leader | Not after a cut. A replica whose base is beyond a later generation's first entry empties its log |
-| The trust of a process lasts for a generation | The model copies a log in one step. In chunks, a follower can lose committed entries before it has the record that explains it, so a truncation ends its trust in earlier generations |
+| Entries up to a replica's base match those of any leader | Not after a cut. A replica that a later generation would overwrite archives its whole log, and starts empty. At first only replicas outside the new voters were archived, and one of 6,000 seeds found a voter that held another branch |
+| The trust of a process lasts for a generation | The model copies a log in one step. In chunks, a follower can lose committed entries before it has the record that explains it, so that ends its trust in earlier generations |
 
 ## What the simulator found
 
@@ -48,5 +48,4 @@ Only the chosen one was built. [A model](takeover-model.md) corrected the protoc
 ## Not solved
 
 - Nothing serves an archived replica, so units that were lost to viewers stay on a disk and out of reach. A recorder could fetch them.
-- A voter of the new generation that answers too late for the adoption is truncated, not archived.
 - A takeover without a survivor drops the history, also if the three mergers were only paused.

@@ -121,17 +121,26 @@ void ReplicaLog::append(const LogEntry& entry) {
   cache_.append(entry);
 }
 
+bool ReplicaLog::is_replaced_by(const LogSuffix& suffix) const {
+  if (get_last_index() == LogIndex{}) return false;
+  auto [term, index] = suffix.previous;
+  // A takeover may have cut the log before this base, which no entry of the sender could then confirm.
+  if (index < get_base_index() || index > get_last_index() || get_entry_term(index) != term)
+    return suffix.base_membership.has_value();
+  for (const LogEntry& entry : decode_entries(suffix.entries)) {
+    if (++index <= get_last_index() && get_entry_term(index) != entry.term) return true;
+  }
+  return false;
+}
+
 bool ReplicaLog::merge_suffix(LogSuffix suffix, uint32_t generation) {
   const auto [previous_term, previous_index] = suffix.previous;
-  // A takeover may have cut the log before this base, which no entry of the sender could then confirm.
-  if (previous_index < get_base_index() && generation > get_generation()) {
-    if (!suffix.base_membership) return false;
-    discard_entries();
-  }
-  // Entries up to the base are committed, so they match those of any sender that is at least as current.
+  if (generation > get_generation() && is_replaced_by(suffix)) discard_entries();
+  // Entries up to the base are committed, so they match those of a more current log of their generation.
   const bool has_previous =
-      previous_index < get_base_index() ||
-      (previous_index <= get_last_index() && get_entry_term(previous_index) == previous_term);
+      previous_index < get_base_index()
+          ? generation <= get_generation()
+          : previous_index <= get_last_index() && get_entry_term(previous_index) == previous_term;
   if (!has_previous) {
     if (!suffix.base_membership) return false;
     skip_to({suffix.previous, *suffix.base_membership});
@@ -164,7 +173,7 @@ bool ReplicaLog::merge_suffix(LogSuffix suffix, uint32_t generation) {
 void ReplicaLog::truncate_from(LogIndex index) {
   outline_.truncate_from(index);
   cache_.truncate(index);
-  // A leader overwrites a committed entry only after a lossy takeover, or if both its disks were rolled back.
+  // A leader overwrites a committed entry only if the two disks that held it were rolled back.
   commit_index_ = std::min(commit_index_, index - 1);
   if (trimmed_checkpoint_index_ >= index) trimmed_checkpoint_index_ = LogIndex{};
   written_index_ = std::min(written_index_, index - 1);
@@ -183,6 +192,8 @@ void ReplicaLog::cut_entries(LogIndex index) {
 }
 
 void ReplicaLog::discard_entries() {
+  if (get_last_index() == LogIndex{}) return;
+  write_new_entries();
   truncate_from(LogIndex{1});
   outline_ = LogOutline({});
   fragments_.clear();

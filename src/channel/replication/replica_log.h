@@ -114,12 +114,12 @@ class ReplicaLog {
 
   void set_term(Term term, NodeId voted_for);
   void append(const LogEntry& entry);
-  /// Makes the log agree with `suffix`, which is from a log of `generation`. Returns false, with no change,
-  /// if it lacks the preceding entry.
+  /// Makes the log agree with `suffix`, which is from a log of `generation`. Returns false if it lacks the
+  /// preceding entry. A later generation overwrites nothing: the entries are discarded as a whole first.
   bool merge_suffix(LogSuffix suffix, uint32_t generation = 0);
   /// Removes the entries from `index` on, and all others if they have no head then.
   void cut_entries(LogIndex index);
-  /// Empties the log, and keeps the term and the vote.
+  /// Empties the log, and keeps the term and the vote. The owner archives the entries.
   void discard_entries();
   void advance_commit_index(LogIndex index) { commit_index_ = std::max(commit_index_, index); }
   /// Drops entries from memory, and those older than the retention time from the log.
@@ -162,6 +162,8 @@ class ReplicaLog {
   LogIndex find_resume_base(Duration delay) const;
   void trim_cache();
   size_t count_checkpoints(LogIndex max_index) const;
+  /// Whether a merge of `suffix` would skip or overwrite entries.
+  bool is_replaced_by(const LogSuffix& suffix) const;
   void truncate_from(LogIndex index);
   /// Retention has expired the entries up to `last_removed_index`, which completes the history.
   void advance_base(LogIndex last_removed_index);

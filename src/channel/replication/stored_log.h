@@ -17,8 +17,8 @@ class StoredLog : public ReplicaLog {
   static StoredReplica create(LogStore& store, ChannelId channel, const ChannelConfig& config,
                               const ReplicaState& state);
 
-  /// Hands the log's writes to the store.
-  void submit_writes();
+  /// Hands the log's writes to the store. `before_reset` may move the stored replica away.
+  void submit_writes(const std::function<void()>& before_reset = nullptr);
   /// Tells the log which of them are synced.
   void observe_syncs();
   /// Tells the log which entries the store cannot read.

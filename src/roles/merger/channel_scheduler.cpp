@@ -28,7 +28,7 @@ ChannelScheduler::ChannelScheduler(ReplicaContext& replica_context, LeaseContext
       })) {
   for (StoredReplica& stored : replica_context_.store.take_stored_replicas()) {
     if (ReplicaArchive::is_archive_id(stored.channel)) {
-      archive_.restore_replica(stored.channel, runtime_.now() + stored.config.retention);
+      replica_context_.archive.restore_replica(stored.channel, runtime_.now() + stored.config.retention);
     } else {
       add_channel(std::move(stored));
     }
@@ -69,10 +69,9 @@ void ChannelScheduler::remove_channel(ChannelId id) {
 
 void ChannelScheduler::archive_channel(ChannelId id) {
   const ReplicaLog& log = find_slot(id)->channel.get_replica().get_log();
-  const uint32_t generation = log.get_generation();
   const Instant expiry_time = runtime_.now() + log.get_config().retention;
   erase_slot(id);
-  archive_.add_replica(id, generation, expiry_time);
+  replica_context_.archive.add_replica(id, expiry_time);
 }
 
 HostedChannel* ChannelScheduler::find_channel_for_update(ChannelId id) {
@@ -138,7 +137,7 @@ void ChannelScheduler::handle_sync() {
 
 void ChannelScheduler::tick_channels(bool ticks_all_leaders) {
   const Instant now = runtime_.now();
-  archive_.remove_expired_replicas(directory_, now);
+  replica_context_.archive.remove_expired_replicas(directory_, now);
   std::vector<Slot*> due_slots;
   const Instant overdue_limit = runtime_.get_observed_time() + lease_context_.timing.get_hedge_margin();
   overdue_channels_.clear();

@@ -5,7 +5,6 @@
 #include <map>
 
 #include "roles/merger/hosted_channel.h"
-#include "roles/merger/replica_archive.h"
 
 namespace tracksplit {
 
@@ -46,7 +45,6 @@ class ChannelScheduler {
   void remove_channel(ChannelId id);
   /// Moves its replica to the archive instead.
   void archive_channel(ChannelId id);
-  const ReplicaArchive& get_archive() const { return archive_; }
 
   /// Ordered, so that iteration is deterministic.
   std::map<ChannelId, Slot>& get_slots() { return slots_; }
@@ -83,7 +81,6 @@ class ChannelScheduler {
   Directory& directory_;
   Handlers handlers_;
 
-  ReplicaArchive archive_{replica_context_.store};
   std::map<ChannelId, Slot> slots_;
   absl::flat_hash_map<ChannelId, Slot*> slot_index_;
   std::vector<Slot*> flush_queue_;

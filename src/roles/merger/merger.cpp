@@ -119,7 +119,7 @@ class Merger::Impl {
                                        {"leadership_count", leadership_count_}},
                           .gauges = {{"replica_count", channels_.get_slots().size()},
                                      {"recovering_replica_count", recovering_count},
-                                     {"archived_replica_count", channels_.get_archive().get_replica_count()},
+                                     {"archived_replica_count", replica_context_.archive.get_replica_count()},
                                      {"fallback_track_count", fallback_track_count},
                                      {"max_watermark_lag_us", max_lag.count()},
                                      {"is_store_congested", store_.is_congested() ? 1 : 0},

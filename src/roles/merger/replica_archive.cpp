@@ -3,9 +3,9 @@
 namespace tracksplit {
 namespace {
 
-/// The bits of an archive id above those of its channel are nonzero, and distinguish successive generations.
+/// The bits of an archive id above those of its channel are a nonzero ordinal.
 constexpr uint64_t channel_bit_count = 56;
-constexpr uint64_t generation_tag_count = 255;
+constexpr uint64_t max_ordinal = 255;
 
 ChannelId get_channel(ChannelId archive_id) {
   return ChannelId{to_integer(archive_id) & ((uint64_t{1} << channel_bit_count) - 1)};
@@ -15,9 +15,12 @@ ChannelId get_channel(ChannelId archive_id) {
 
 bool ReplicaArchive::is_archive_id(ChannelId id) { return get_channel(id) != id; }
 
-void ReplicaArchive::add_replica(ChannelId channel, uint32_t generation, Instant expiry_time) {
-  const ChannelId archive_id{(generation % generation_tag_count + 1) << channel_bit_count |
-                             to_integer(channel)};
+void ReplicaArchive::add_replica(ChannelId channel, Instant expiry_time) {
+  ChannelId archive_id = ChannelId::none;
+  for (uint64_t ordinal = 1; ordinal <= max_ordinal; ++ordinal) {
+    archive_id = ChannelId{ordinal << channel_bit_count | to_integer(channel)};
+    if (!expiry_times_.contains(archive_id)) break;
+  }
   store_.rename_replica(channel, archive_id);
   expiry_times_[archive_id] = expiry_time;
 }

@@ -3,6 +3,7 @@
 #include "adapters/links/node_clocks.h"
 #include "roles/merger/live_load_meter.h"
 #include "roles/merger/peer_table.h"
+#include "roles/merger/replica_archive.h"
 
 namespace tracksplit {
 
@@ -14,6 +15,7 @@ struct ReplicaContext {
   ReplicaEnvironment environment;
   LiveLoadMeter load_meter;
   NodeClocks clocks{runtime};
+  ReplicaArchive archive{store};
 };
 
 }  // namespace tracksplit

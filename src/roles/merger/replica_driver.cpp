@@ -19,7 +19,9 @@ void ReplicaDriver::apply_effects() {
   for (const auto& [peer, message] : effects.messages) context_.peers.send_replica_message(peer, message);
   effects.messages.clear();
   if (std::exchange(effects.expects_reads, false)) context_.store.expect_reads();
-  log_.submit_writes();
+  log_.submit_writes([this] {
+    context_.archive.add_replica(log_.get_channel(), context_.runtime.now() + log_.get_config().retention);
+  });
   context_.load_meter.record_write(context_.environment.now, log_.get_last_ticket());
   if (effects.reads.empty()) return;
   for (const LogRead& read : std::exchange(effects.reads, {})) {

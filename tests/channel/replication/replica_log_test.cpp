@@ -187,6 +187,19 @@ TEST_F(ReplicaLogTest, LaterGenerationReplacesALogWhoseBaseIsBeyondTheCut) {
   EXPECT_EQ(reopened.get_state().term, term);
 }
 
+TEST_F(ReplicaLogTest, LaterGenerationOverwritesNoEntryBeforeTheOwnerHasMovedTheReplica) {
+  append_term(Term{1}, 4);
+  const LogSuffix conflict{.previous = {Term{1}, LogIndex{3}},
+                           .entries = encode_list({{make_first_term(1), GenerationRecord{}}})};
+  EXPECT_FALSE(log.merge_suffix(conflict, 1));
+  EXPECT_EQ(log.get_last_index(), LogIndex{});
+
+  log.submit_writes([this] { store.rename_replica(ChannelId{1}, ChannelId{2}); });
+  sync();
+  EXPECT_TRUE(disk.replicas.at(ChannelId{1}).entries.empty());
+  EXPECT_EQ(disk.replicas.at(ChannelId{2}).entries.size(), 5);
+}
+
 // A replica that has fetched its log without a leader has been told no commit index.
 TEST_F(ReplicaLogTest, OutdatedLogAcceptsTheHeadThatTheCheckpointsProveCommitted) {
   append_term(Term{1}, 0);
