@@ -68,6 +68,7 @@ class DirectoryClient::Impl {
       if (!is_registered_ || !handlers_.get_load) return;
       NodeLoad load = handlers_.get_load();
       load.paused_share = 1.0F * (paused_time_ - previous) / interval;
+      if (options_.measure_stolen_share) load.stolen_share = options_.measure_stolen_share();
       send(ReportLoad{load});
     });
     activity_timer_.emplace(runtime_, activity_report_interval, [this] {

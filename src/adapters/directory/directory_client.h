@@ -23,6 +23,8 @@ struct DirectoryClientOptions {
   std::function<void()> on_lost;
   /// See NodeEntry.
   std::vector<std::string> base_urls;
+  /// For NodeLoad::stolen_share; may be null.
+  std::function<float()> measure_stolen_share;
 };
 
 /// Follows the directory of the active coordinator: one snapshot, then deltas. While no coordinator is

@@ -14,6 +14,7 @@
 #include "base/core/logging.h"
 #include "base/net/event_loop.h"
 #include "base/net/socket.h"
+#include "base/process/steal_meter.h"
 #include "base/security/credentials.h"
 
 namespace tracksplit {
@@ -165,18 +166,20 @@ std::optional<TlsFiles> NodeRunner::get_tls_files() const { return impl_->tls_fi
 Directory& NodeRunner::get_directory() {
   if (impl_->directory) return *impl_->directory;
   return impl_->directory.emplace(
-      impl_->loop, DirectoryClientOptions{
-                       .self_id = get_node_id(),
-                       .coordinator_addresses = impl_->flags.coordinators,
-                       .cache = impl_->cache_files.load_cache(),
-                       .store_cache = [this](const Bytes& cache) { impl_->cache_files.store_cache(cache); },
-                       .on_drain_request = [this] { impl_->start_drain(); },
-                       .on_lost =
-                           [this] {
-                             impl_->is_lost = true;
-                             impl_->loop.stop();
-                           },
-                       .base_urls = list_base_urls(impl_->flags, impl_->loop)});
+      impl_->loop,
+      DirectoryClientOptions{
+          .self_id = get_node_id(),
+          .coordinator_addresses = impl_->flags.coordinators,
+          .cache = impl_->cache_files.load_cache(),
+          .store_cache = [this](const Bytes& cache) { impl_->cache_files.store_cache(cache); },
+          .on_drain_request = [this] { impl_->start_drain(); },
+          .on_lost =
+              [this] {
+                impl_->is_lost = true;
+                impl_->loop.stop();
+              },
+          .base_urls = list_base_urls(impl_->flags, impl_->loop),
+          .measure_stolen_share = [meter = StealMeter()]() mutable { return meter.measure_share(); }});
 }
 
 void NodeRunner::run(Service& service) {

@@ -48,6 +48,8 @@ Duration get_max_network_delay(OptionalWork work) {
 void WorkBudget::update_load(Instant now, const LiveLoad& load) {
   now_ = now;
   load_ = load;
+  copy_limiter_.update_limit(now,
+                             load.network_delay > get_max_network_delay(OptionalWork::sent_history_chunk));
   if (load.network_delay > get_max_network_delay(OptionalWork::move))
     congestion_end_time_ = now + congestion_hold_time;
   if (is_loop_busy(get_loop_pressure()) || load.disk_delay > 0us ||
@@ -57,7 +59,7 @@ void WorkBudget::update_load(Instant now, const LiveLoad& load) {
 
 Duration WorkBudget::get_start_interval(OptionalWork work) const {
   using enum OptionalWork;
-  if (work == move && now_ < congestion_end_time_) return congestion_hold_time;
+  if (work == move && is_network_near_limit()) return congestion_hold_time;
   const bool uses_disk = work != hedge && work != move;
   const Duration delay =
       std::max({load_.loop_delay, uses_disk ? load_.disk_delay : 0us,
@@ -92,7 +94,7 @@ std::shared_ptr<Instant> WorkBudget::try_send_head() {
   const auto is_active = [this](const auto& head) { return now_ - *head.lock() <= 2 * max_fetch_time; };
   const int64_t max_count =
       load_.network_delay > get_max_network_delay(OptionalWork::sent_history_chunk) ? 1 : max_sent_head_count;
-  if (std::ranges::count_if(sent_heads_, is_active) >= max_count) return nullptr;
+  if (std::ranges::count_if(sent_heads_, is_active) >= max_count || !has_copy_bandwidth()) return nullptr;
   auto head = std::make_shared<Instant>(now_);
   sent_heads_.push_back(head);
   return head;

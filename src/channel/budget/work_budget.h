@@ -6,6 +6,7 @@
 
 #include "base/core/identifiers.h"
 #include "base/core/timing.h"
+#include "channel/budget/copy_rate_limiter.h"
 
 namespace tracksplit {
 
@@ -41,8 +42,14 @@ enum class OptionalWork : uint8_t {
 class WorkBudget {
  public:
   void update_load(Instant now, const LiveLoad& load);
-  /// For work that runs continuously, such as duplicates. It is 1 while live units wait for the CPU.
+  /// It is 1 while live units wait for the CPU.
   float get_loop_pressure() const { return load_.loop_delay > 0us ? 1 : load_.loop_utilization; }
+  /// For work that runs continuously, such as duplicates. It is also 1 while the network is near its limit.
+  float get_pressure() const { return is_network_near_limit() ? 1 : get_loop_pressure(); }
+  /// The network has been congested in the last few seconds.
+  bool is_network_near_limit() const { return now_ < congestion_end_time_; }
+
+  bool has_timely_loop_and_disk() const { return load_.loop_delay == 0us && load_.disk_delay == 0us; }
 
   bool may_start(OptionalWork work) const;
   void record_start(OptionalWork work) { start_times_[to_integer(work)] = now_; }
@@ -54,6 +61,9 @@ class WorkBudget {
   /// Returns null if this node may not start to send the head of a further log. Hold the pointer until the
   /// follower has caught up, and set it to the time of each chunk.
   std::shared_ptr<Instant> try_send_head();
+  /// Heads and history share one limit on bytes. A head that has started ignores it, and so delays the rest.
+  bool has_copy_bandwidth() const { return copy_limiter_.has_capacity(); }
+  void record_copied_bytes(size_t size) { copy_limiter_.record_sent_bytes(size); }
   /// Returns null if this node may not fetch a chunk of history now. Hold the pointer until the chunk is
   /// synced. History that `is_needed` for a second copy goes first.
   std::shared_ptr<void> try_fetch_chunk(bool is_needed);
@@ -66,6 +76,7 @@ class WorkBudget {
 
   Instant now_;
   LiveLoad load_;
+  CopyRateLimiter copy_limiter_;
   std::array<Instant, to_integer(OptionalWork::replay_chunk) + 1> start_times_;
   ChannelId head_channel_ = ChannelId::none;
   /// The start time of each fetch in progress.

@@ -146,6 +146,17 @@ bool Leadership::try_change_membership() {
   return true;
 }
 
+bool Leadership::can_relieve_network(NodeId successor) const {
+  const WorkBudget& budget = environment_.work_budget;
+  // The successor needs this node's vote and disk, as each commit does already.
+  if (!budget.has_timely_loop_and_disk()) return false;
+  // A full link makes the followers lag, but TakeLeadership queues behind the entries that they lack.
+  if (budget.is_network_near_limit()) return replicator_.can_lead_after_queued_entries(successor);
+  const auto is_down = [this](NodeId node) { return node != environment_.self && !environment_.is_up(node); };
+  return replicator_.can_take_leadership(successor) &&
+         std::ranges::any_of(log_.get_membership().voters, is_down);
+}
+
 NodeId Leadership::choose_successor() const {
   const Membership& membership = log_.get_membership();
   const bool is_placement_current =
@@ -182,7 +193,8 @@ NodeId Leadership::choose_successor() const {
       if (replicator_.can_take_leadership(node)) return node;
     }
   } else if (is_placement_current && environment_.now - start_time_ >= min_leadership_duration &&
-             replicator_.can_take_leadership(placement_.replicas.front()) && has_quorum_without_self()) {
+             ((replicator_.can_take_leadership(placement_.replicas.front()) && has_quorum_without_self()) ||
+              can_relieve_network(placement_.replicas.front()))) {
     return placement_.replicas.front();
   }
   return NodeId::none;

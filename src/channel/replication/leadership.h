@@ -46,6 +46,8 @@ class Leadership {
   /// Returns a follower to replace if this leader is cut off, and each follower is cut off from another role.
   /// All voters must be caught up.
   NodeId find_obstructing_voter() const;
+  /// Whether to hand over to `successor` although the followers form no quorum without this node.
+  bool can_relieve_network(NodeId successor) const;
   NodeId choose_successor() const;
 
   ReplicaEnvironment& environment_;

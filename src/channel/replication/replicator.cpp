@@ -71,6 +71,13 @@ bool Replicator::can_take_leadership(NodeId peer) const {
   return is_ready_to_lead(peer) && (get_cut_off_mask(peer) & ~environment_.cut_off_mask) == 0;
 }
 
+bool Replicator::can_lead_after_queued_entries(NodeId peer) const {
+  const Follower* follower = find_follower(peer);
+  return follower != nullptr && follower->mode == Mode::streaming && follower->synced_index > LogIndex{} &&
+         follower->can_lead && follower->cut_off_mask == 0 && environment_.is_responsive(peer) &&
+         contains_node(log_.get_membership().voters, peer);
+}
+
 bool Replicator::is_complete(NodeId peer) const {
   return is_caught_up(peer) && find_follower(peer)->is_complete;
 }
@@ -170,6 +177,7 @@ void Replicator::handle_read(const LogRead& read, LogSuffix suffix) {
   follower->awaited_index =
       std::exchange(follower->last_chunk_index, suffix.previous.index + suffix.entries.count);
   if (follower->transfer == Transfer::head) follower->awaited_index = follower->last_chunk_index;
+  environment_.work_budget.record_copied_bytes(suffix.entries.bytes.size());
   send_suffix(*follower, std::move(suffix));
 }
 

@@ -35,6 +35,8 @@ class Replicator {
   bool is_ready_to_lead(NodeId peer) const;
   /// `peer` is ready to lead, and is cut off from no role that this leader reaches.
   bool can_take_leadership(NodeId peer) const;
+  /// `peer` is sent each entry as it is appended, however many are still on their way.
+  bool can_lead_after_queued_entries(NodeId peer) const;
   CutOffMask get_cut_off_mask(NodeId peer) const { return find_follower(peer)->cut_off_mask; }
   /// `peer` is caught up, may vote, and holds the history.
   bool is_complete(NodeId peer) const;

@@ -315,6 +315,8 @@ struct NodeLoad {
   bool is_cut_off = false;
   /// LinkPool::get_network_delay().
   Duration network_delay{};
+  /// StealMeter::measure_share(), since the previous report.
+  float stolen_share = 0;
 };
 
 }  // namespace tracksplit

@@ -629,6 +629,7 @@ void ActiveCoordinator::advance_time() {
   for (const LinkId link : dropped_links) dismiss_node(link);
   update_suspicions();
   registry_.check_timeouts();
+  state_.network.update(state_);
   if (is_store_verified()) record_verification();
   // During an outage, the delays that a node measures say little about the node.
   if (MoveBudget& budget = mover_.get_budget(); !budget.is_in_outage())

@@ -5,6 +5,7 @@
 #include "adapters/directory/directory_view.h"
 #include "protocol/peer/activity_messages.h"
 #include "protocol/stored/cluster_event.h"
+#include "roles/coordinator/admission/network_capacity.h"
 #include "roles/coordinator/cluster_policy.h"
 #include "roles/coordinator/metadata/intent_store.h"
 #include "roles/coordinator/nodes/load_signal.h"
@@ -135,6 +136,14 @@ class ClusterState {
   void count_start(NodeId node);
   /// The node suspends channels, or its overload has lasted. Only then does load refuse a channel.
   bool is_overloaded(NodeId node) const;
+  /// Messages queue in the network of `node`, by its last two reports.
+  bool has_busy_network(NodeId node) const {
+    return get_status(node).signal.get_network().get_confirmed_level() >= LoadLevel::high;
+  }
+  /// They do by its last report, or did at some time in the last 10 s.
+  bool had_busy_network(NodeId node) const {
+    return get_status(node).signal.get_network().was_recently_high();
+  }
   bool is_avoided(NodeId id) const {
     const NodeEntry* node = view_.find_node(id);
     return node != nullptr && node->is_avoided;
@@ -195,6 +204,7 @@ class ClusterState {
 
   /// After an election, a node that was up has neither registered nor used up its grace period.
   bool is_awaiting_nodes = false;
+  NetworkCapacity network;
 
  private:
   /// Adds (`sign` 1) or releases (`sign` -1) the reservations of `channel`.

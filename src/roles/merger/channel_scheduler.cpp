@@ -158,7 +158,7 @@ void ChannelScheduler::update_duplicates() {
   }
   lease_context_.led_channel_count = leaders.size();
   const std::vector<bool> selection = select_duplicates(
-      audiences, lease_context_.duplicates, replica_context_.environment.work_budget.get_loop_pressure());
+      audiences, lease_context_.duplicates, replica_context_.environment.work_budget.get_pressure());
   for (size_t index = 0; index < leaders.size(); ++index) {
     leaders[index]->get_leases().set_viewer_count(selection[index] ? audiences[index].viewer_count : 0);
   }

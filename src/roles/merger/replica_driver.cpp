@@ -35,11 +35,14 @@ void ReplicaDriver::serve_history(NodeId peer, const HistoryRequest& request) {
   const Instant now = context_.environment.now;
   const auto send_reply = [this, peer](const HistoryReply& reply) {
     served_entry_count_ += reply.entries.count;
+    context_.environment.work_budget.record_copied_bytes(reply.entries.bytes.size());
     context_.peers.send(peer, reply);
   };
-  if (!request.is_urgent && (context_.environment.is_copying_head() ||
-                             context_.peers.get_state(peer).queued_size > history_chunk_size ||
-                             !context_.environment.work_budget.try_start(OptionalWork::sent_history_chunk)))
+  WorkBudget& budget = context_.environment.work_budget;
+  if (!budget.has_copy_bandwidth() ||
+      (!request.is_urgent && (context_.environment.is_copying_head() ||
+                              context_.peers.get_state(peer).queued_size > history_chunk_size ||
+                              !budget.try_start(OptionalWork::sent_history_chunk))))
     return send_reply(log_.make_history_reply(request.last_entry, {}, now));
   log_.read_history(request.last_entry, now, send_reply);
 }

@@ -71,6 +71,38 @@ TEST(LoadSignalTest, PausesOverloadOnlyALoopWithoutIdleTime) {
   }
 }
 
+TEST(LoadSignalTest, StealAloneNeitherRefusesNorSerializesStarts) {
+  struct TestCase {
+    float pressure;
+    float stolen_share;
+    bool is_overloaded;
+  };
+  for (const auto& [pressure, stolen_share, is_overloaded] :
+       {TestCase{0.8F, 0.6F, false}, {0.7F, 0.4F, false}, {0.8F, 0.2F, true}, {1, 0.6F, true}}) {
+    LoadSignal signal;
+    const NodeLoad load{
+        .pressure = pressure, .queueing_delay = 20ms, .is_starved = true, .stolen_share = stolen_share};
+    for (int index = 0; index < 20; ++index) signal.add_report(Role::merger, load, 50, load_report_interval);
+    EXPECT_EQ(signal.is_overloaded(), is_overloaded) << pressure << ' ' << stolen_share;
+    EXPECT_EQ(signal.is_severely_overloaded(), is_overloaded);
+    EXPECT_EQ(signal.count_allowed_starts(50) > 10, !is_overloaded);
+  }
+}
+
+TEST_F(OverloadTest, BusyNetworksOfAThirdOfTheMergersRefuseChannels) {
+  start_cluster(9);
+  ASSERT_TRUE(open_channels(18).empty());
+  mergers_[0]->load.network_delay = mergers_[1]->load.network_delay = 15ms;
+  simulation_.run_for(3s);
+  start_channel("early");
+  mergers_[2]->load.network_delay = 15ms;
+  simulation_.run_for(3s);
+  EXPECT_THAT(std::get<Error>(open_channel(make_request("late"))).message, HasSubstr("merger network"));
+  mergers_[2]->load.network_delay = 0ms;
+  simulation_.run_for(3s);
+  start_channel("late");
+}
+
 TEST_F(OverloadTest, CongestedNetworkOfAnyRoleRefusesChannelsAndMovesNothing) {
   start_cluster(4);
   ASSERT_TRUE(open_channels(10).empty());
@@ -359,6 +391,28 @@ TEST_F(BandwidthShareTest, NewChannelsLeaveRoomForTheRepairOfAMerger) {
   kill_node(*mergers_[1]);
   simulation_.run_for(30s);
   EXPECT_EQ(count_replicas(*mergers_[1]), 0);
+}
+
+TEST_F(BandwidthShareTest, SpareZoneLeavesRoomForItsReplicasInTheOtherTwo) {
+  policy_.headroom.spare_zone_count = 1;
+  start_cluster(3, false);
+  for (const char* zone : {"zone-0", "zone-1", "zone-2"}) {
+    for (const Role role : {Role::video_processor, Role::audio_processor})
+      add_node({.role = role, .zone = zone, .capacity_microcores = 64'000'000});
+  }
+  wait_for_nodes();
+  start_channel("first");
+  const uint64_t max_kbps = compute_kbps(21);
+  for (TestNode* merger : mergers_) {
+    kill_node(*merger);
+    merger->entry.max_kbps = max_kbps;
+    start_node(*merger);
+    wait_for_nodes();
+  }
+  const std::vector<Error> errors = open_channels(20);
+  ASSERT_FALSE(errors.empty());
+  EXPECT_THAT(errors.front().message, HasSubstr("merger bandwidth"));
+  EXPECT_EQ(list_live_channels().size(), 12);
 }
 
 TEST_F(BandwidthShareTest, BurstStopsAtTheShareOfTheMeasuredDiskBandwidth) {

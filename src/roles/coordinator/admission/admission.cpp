@@ -158,6 +158,8 @@ NodeId find_unmeasured_node(const ClusterState& state, const ChannelConfig& conf
   const auto placement = choose_replicas(state, compute_replica_demand(config), ingest);
   const auto* replicas = std::get_if<std::vector<NodeId>>(&placement);
   if (replicas == nullptr) return find_briefly_overloaded_merger(state);
+  if (state.network.is_busy() && state.is_available(state.network.get_busy_merger()))
+    return state.network.get_busy_merger();
   const auto merger = std::ranges::find_if(*replicas, must_wait);
   return merger != replicas->end() ? *merger : find_unmeasured_processor(state);
 }

@@ -3,8 +3,6 @@
 namespace tracksplit {
 namespace {
 
-/// Three mergers can then take over the replicas of a fourth.
-constexpr int64_t admitted_share_percent = 70;
 /// A publisher first sends what it has buffered while it waited for its start.
 constexpr int64_t start_backlog_factor = 2;
 /// An idle disk has no estimate, so its first starts get only what a disk of 10 MB/s carries with a backlog.
@@ -13,8 +11,8 @@ constexpr int64_t min_initial_window = 4;
 /// A disk that has no estimate under load is much faster than that load.
 constexpr int64_t unestimated_growth_factor = 5;
 
-int64_t compute_admitted_kbps(uint64_t kbps) {
-  return static_cast<int64_t>(std::min<uint64_t>(kbps, UINT32_MAX)) * admitted_share_percent / 100;
+int64_t compute_admitted_kbps(uint64_t kbps, int64_t percent = admitted_share_percent) {
+  return static_cast<int64_t>(std::min<uint64_t>(kbps, UINT32_MAX)) * percent / 100;
 }
 
 int64_t compute_mean_kbps(const MergerUsage& usage) {
@@ -29,9 +27,12 @@ const char* find_exhausted_share(const ClusterState& state, const NodeEntry& mer
   const NodeStatus& status = state.get_status(merger.id);
   // The first channel is exempt, so that a small merger can still run one.
   if (status.usage.demand.kbps == 0) return nullptr;
-  if (status.signal.get_network().is_overloaded()) return "merger network (measured queueing delay)";
+  if (status.signal.get_network().is_overloaded() || state.network.is_exhausted())
+    return "merger network (measured queueing delay)";
   const int64_t needed_kbps = status.usage.demand.kbps + demand.kbps;
-  if (merger.max_kbps != 0 && needed_kbps > compute_admitted_kbps(merger.max_kbps)) return "merger bandwidth";
+  if (merger.max_kbps != 0 &&
+      needed_kbps > compute_admitted_kbps(merger.max_kbps, state.network.get_admitted_percent()))
+    return "merger bandwidth";
   if (status.signal.is_disk_bandwidth_confirmed() &&
       needed_kbps > compute_admitted_kbps(status.signal.get_disk_throughput().bandwidth_kbps))
     return "merger disk bandwidth";

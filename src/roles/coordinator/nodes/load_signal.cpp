@@ -25,6 +25,10 @@ constexpr Duration high_network_delay = max_queueing_delay / 2;
 constexpr Duration max_network_delay = 2 * max_queueing_delay;
 /// A loop that is busy or paused for less than this share of the time has idle time.
 constexpr float max_idle_loop_pressure = 0.75F;
+/// Steal explains a node's delays if it is at least this share, and the loop needs less than this of the
+/// rest.
+constexpr float min_stolen_share = 0.1F;
+constexpr float max_unstolen_pressure = 0.5F;
 
 LoadLevel classify_network(Duration delay) {
   return delay >= max_network_delay ? overloaded : delay >= high_network_delay ? high : low;
@@ -87,7 +91,14 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
   // If the host pauses a loop that has idle time, its events wait as long with fewer channels.
   const bool is_delayed_by_host = !load.has_cutoff && !load.is_starved &&
                                   load.pressure < max_idle_loop_pressure && 2 * paused_share_ > load.pressure;
-  cpu_.add_level(std::min(classify_cpu(role, load, max_delay), is_delayed_by_host ? high : severe),
+  // The pressure and the delay lag behind the steal, so it decays as they do.
+  stolen_share_ = std::max(load.stolen_share, std::midpoint(stolen_share_, load.stolen_share));
+  const float unstolen_pressure = std::max(load.pressure - stolen_share_, 0.0F);
+  const bool is_delayed_by_steal = !load.has_cutoff && stolen_share_ >= min_stolen_share &&
+                                   unstolen_pressure < max_unstolen_pressure &&
+                                   load.pressure < max_processor_pressure;
+  cpu_.add_level(std::min(classify_cpu(role, load, max_delay),
+                          is_delayed_by_host || is_delayed_by_steal ? high : severe),
                  interval_count);
   network_.add_level(classify_network(is_delayed_by_host ? 0us : load.network_delay), interval_count);
   disk_.add_level(classify_disk(load.disk, sync_delay, channel_count), interval_count);
@@ -110,13 +121,13 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
       cpu_.was_recently_high() ? min_initial_start_count : estimate_start_count(role, load, channel_count);
   // The headroom falls at once and rises gradually. Otherwise one low sample would admit another channel.
   // A CPU quota pauses a loop just as the host does, so such a node gets only one channel at a time.
-  const double headroom =
-      std::max(1 - to_seconds(load.queueing_delay) / to_seconds(max_delay), is_delayed_by_host ? 0.01 : 0.0);
+  const double min_headroom = is_delayed_by_steal ? 1 - unstolen_pressure : is_delayed_by_host ? 0.01 : 0.0;
+  const double headroom = std::max(1 - to_seconds(load.queueing_delay) / to_seconds(max_delay), min_headroom);
   headroom_ = std::min(headroom, std::midpoint(headroom_, headroom));
   // A pause may be the first sign of a CPU quota, which the smoothed utilization shows only a step later.
+  const float utilization = is_delayed_by_steal ? unstolen_pressure : load.pressure + load.paused_share;
   if (!is_processor(role))
-    growth_factor_ =
-        compute_growth_factor(load.pressure + load.paused_share) / (load.paused_share > 0 ? 2 : 1);
+    growth_factor_ = compute_growth_factor(utilization) / (load.paused_share > 0 ? 2 : 1);
   start_counts_ = {0, start_counts_[0], start_counts_[1]};
 }
 

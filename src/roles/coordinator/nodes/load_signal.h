@@ -70,7 +70,7 @@ class LoadSignal {
 
   const ResourceLoad& get_cpu() const { return cpu_; }
   const ResourceLoad& get_disk() const { return disk_; }
-  /// It limits starts and optional moves. No work leaves because of it, because each move adds traffic.
+  /// It limits starts and copies. Only leaderships leave because of it, because a copy adds traffic.
   const ResourceLoad& get_network() const { return network_; }
   LoadLevel get_level() const { return std::max(cpu_.get_level(), disk_.get_level()); }
   bool is_overloaded() const { return cpu_.is_overloaded() || disk_.is_overloaded(); }
@@ -94,6 +94,7 @@ class LoadSignal {
   ResourceLoad network_;
   /// NodeLoad::paused_share, smoothed like the utilization of an event loop.
   float paused_share_ = 0;
+  float stolen_share_ = 0;
   bool is_severely_overloaded_ = false;
   DiskThroughput disk_throughput_;
   Duration disk_loaded_time_{};

@@ -11,6 +11,9 @@ constexpr int64_t min_outage_replica_count = 24;
 /// Nothing is copied for this long after an outage begins or ends, while leaders fail over or replicas catch
 /// up.
 constexpr Duration hold_time = 5s;
+/// A whole zone is cut off more often than destroyed. Its repair adds half to the traffic of the other two,
+/// leaves two replicas in one zone, and is undone after the return.
+constexpr Duration zone_hold_time = 30s;
 /// Repairs stay limited for this long after the end, and rebalancing waits.
 constexpr Duration recovery_time = 15s;
 
@@ -29,14 +32,9 @@ constexpr double late_rate_factor = 0.25;
 void MoveBudget::update(float late_share, bool is_link_state_known) {
   const Instant now = state_.now();
   are_channels_late_ = late_share > max_late_share;
-  size_t merger_count = 0;
-  size_t busy_count = 0;
-  for (const auto& [id, node] : state_.get_view().get_nodes()) {
-    if (node.role != Role::merger || !state_.is_available(id)) continue;
-    ++merger_count;
-    busy_count += state_.get_status(id).signal.get_network().get_confirmed_level() >= LoadLevel::high ? 1 : 0;
-  }
-  is_network_busy_ = 4 * busy_count > merger_count;
+  const auto merger_count = std::ranges::count_if(state_.get_view().get_nodes(), [this](const auto& item) {
+    return item.second.role == Role::merger && state_.is_available(item.first);
+  });
   const double rate =
       std::max(tokens_per_merger_second * static_cast<double>(merger_count), min_tokens_per_second) *
       (are_channels_late_ ? late_rate_factor : 1);
@@ -50,6 +48,9 @@ void MoveBudget::update(float late_share, bool is_link_state_known) {
       hold_end_time_ = now + hold_time;
       state_.record_event("many mergers are silent or lagging, so repairs are limited and rebalancing waits");
     }
+    if (is_zone_silent())
+      hold_end_time_ =
+          std::max(hold_end_time_, std::min(*failure_start_time_ + zone_hold_time, now + hold_time));
     outage_end_time_ = now + recovery_time;
   } else if (const auto start_time = std::exchange(failure_start_time_, std::nullopt)) {
     // A count that crosses its threshold repeatedly must not suspend the repairs for good.
@@ -60,6 +61,23 @@ void MoveBudget::update(float late_share, bool is_link_state_known) {
 void MoveBudget::count_replica_move() { tokens_ -= replica_cost; }
 
 void MoveBudget::count_leader_move() { tokens_ -= leader_cost; }
+
+bool MoveBudget::is_zone_silent() const {
+  std::map<std::string_view, size_t> silent_counts;
+  std::set<std::string_view> running_zones;
+  for (const auto& [id, node] : state_.get_view().get_nodes()) {
+    if (node.role != Role::merger || node.state == NodeState::lost || node.state == NodeState::draining)
+      continue;
+    if (state_.get_status(id).is_connected) {
+      running_zones.insert(node.zone);
+    } else {
+      ++silent_counts[node.zone];
+    }
+  }
+  return std::ranges::any_of(silent_counts, [&](const auto& item) {
+    return item.second >= min_outage_merger_count && !running_zones.contains(item.first);
+  });
+}
 
 bool MoveBudget::are_many_mergers_failing() const {
   std::set<NodeId> lagging_mergers;

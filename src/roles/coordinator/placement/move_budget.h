@@ -21,23 +21,24 @@ class MoveBudget {
   /// For a move away from a merger that is silent, lagging, overloaded or stuttering.
   bool allows_repair() const { return !is_in_outage() || (state_.now() >= hold_end_time_ && tokens_ > 0); }
   bool allows_rebalancing() const {
-    return !is_in_outage() && !are_channels_late_ && !is_network_busy_ && tokens_ > 0;
+    return !is_in_outage() && !are_channels_late_ && !state_.network.is_busy() && tokens_ > 0;
   }
   /// Avoiding a node moves its leaderships, tracks and clients, which must not add to a busy network.
-  bool take_avoidance_token() { return !is_network_busy_ && avoidance_budget_.take_token(state_.now()); }
+  bool take_avoidance_token() {
+    return !state_.network.is_busy() && avoidance_budget_.take_token(state_.now());
+  }
   /// Every move counts, including one that needs no permission.
   void count_replica_move();
   void count_leader_move();
 
  private:
   bool are_many_mergers_failing() const;
+  bool is_zone_silent() const;
 
   const ClusterState& state_;
   double tokens_ = 0;
   Instant update_time_ = state_.now();
   bool are_channels_late_ = false;
-  /// At over a quarter of the mergers.
-  bool is_network_busy_ = false;
   RetryBudget avoidance_budget_{8, 2s};
   /// Empty unless many mergers are failing now.
   std::optional<Instant> failure_start_time_;

@@ -7,6 +7,7 @@
 #include "roles/coordinator/admission/admission.h"
 #include "roles/coordinator/admission/merger_bandwidth.h"
 #include "roles/coordinator/placement/connectivity.h"
+#include "roles/coordinator/placement/leader_balance.h"
 
 namespace tracksplit {
 namespace {
@@ -23,9 +24,8 @@ constexpr Duration settle_timeout = 6 * handover_timeout;
 /// Rebalancing involves only mergers and placements that have been stable for this long.
 constexpr Duration stability_delay = 2 * handover_timeout;
 constexpr Duration rebalance_interval = 2 * load_report_interval;
-/// A leadership move costs the channel's viewers a short gap, so it needs a merger this far above the mean,
-/// and two channels more.
-constexpr int64_t leader_imbalance_percent = 20;
+/// In each interval, a merger hands over or takes one leadership, and one more for each this many.
+constexpr int64_t leaders_per_move = 24;
 /// A replica moves to a merger that is lighter by this share.
 constexpr int64_t replica_imbalance_percent = 25;
 /// A merger that still fetches this many histories is not balanced, so that repairs keep the disks.
@@ -35,8 +35,6 @@ bool is_movable(const ChannelEntry& channel) {
   return channel.state != ChannelState::starting && channel.config && !channel.has_lost_majority &&
          !channel.is_log_lost;
 }
-
-int64_t get_weight(const ChannelEntry& channel) { return compute_replica_demand(*channel.config).weight; }
 
 /// Weighs what `merger` has in common with the replicas of `channel` apart from `source`. A shared machine
 /// outweighs any zone.
@@ -93,10 +91,10 @@ void ReplicaMover::plan_moves(float late_share, bool is_link_state_known) {
     if (!budget_.is_in_outage()) leave_avoided_mergers(channel, move_counts);
   }
   const std::vector<NodeId> stable_mergers = update_stable_mergers();
-  if (stable_mergers.empty() || !budget_.allows_rebalancing() || state_.now() < next_rebalance_time_) return;
+  if (state_.now() < next_rebalance_time_) return;
   next_rebalance_time_ = state_.now() + rebalance_interval;
-  rebalance_leaders(stable_mergers);
-  rebalance_replicas(stable_mergers);
+  rebalance_leaders();
+  if (budget_.allows_rebalancing()) rebalance_replicas(stable_mergers);
 }
 
 bool ReplicaMover::has_failed(NodeId merger) const {
@@ -116,8 +114,14 @@ bool ReplicaMover::is_evacuating(NodeId merger) const {
   return is_running(merger) && !state_.is_eligible(merger);
 }
 
-bool ReplicaMover::has_busy_network(NodeId merger) const {
-  return state_.get_status(merger).signal.get_network().get_confirmed_level() >= LoadLevel::high;
+Duration ReplicaMover::get_lag_timeout(NodeId leader, NodeId voter) const {
+  // It exceeds that of a silent merger, because load also makes a voter lag.
+  const Duration timeout = state_.get_policy().repair_delay * 3 / 2;
+  // A replacement would need the same head from the same leader.
+  const bool awaits_head = state_.had_busy_network(leader) ||
+                           (budget_.is_in_outage() && state_.get_status(voter).is_connected &&
+                            state_.now() - state_.get_status(voter).connect_time < settle_timeout);
+  return awaits_head ? std::max(timeout, 2 * settle_timeout) : timeout;
 }
 
 bool ReplicaMover::is_changing_member(const ChannelEntry& channel) const {
@@ -168,12 +172,11 @@ void ReplicaMover::add_replica(const ChannelEntry& channel) {
 
 void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
   const ChannelStatus& status = state_.get_status(channel.id);
-  // A merger may reach the coordinator, and yet not the leader or its own disk. It gets longer than a silent
-  // one, because load also makes a voter lag.
+  // A merger may reach the coordinator, and yet not the leader or its own disk.
   const auto is_inactive = [&](NodeId merger) {
     return has_failed(merger) ||
            (merger == status.lagging_voter && is_running(status.leader) &&
-            state_.now() - status.lagging_since >= state_.get_policy().repair_delay * 3 / 2);
+            state_.now() - status.lagging_since >= get_lag_timeout(status.leader, merger));
   };
   // A backfill can make a merger temporarily ineligible. Its replacement would start the same backfill again,
   // so a voter that keeps up with the leader stays until it has the history.
@@ -216,10 +219,12 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
 
   // A log on one disk cannot wait.
   const bool is_limited = budget_.is_in_outage() && !is_leaving_for_good(leaving) && !has_one_holder;
-  if (is_limited && !budget_.allows_repair()) return;
+  if (is_limited &&
+      (!budget_.allows_repair() || (is_running(status.leader) && state_.had_busy_network(status.leader))))
+    return;
   const NodeId target = choose_replacement(state_, channel, leaving, incoming_counts_);
   if (is_limited &&
-      (target == NodeId::none || incoming_counts_.contains(target) || has_busy_network(target))) {
+      (target == NodeId::none || incoming_counts_.contains(target) || state_.had_busy_network(target))) {
     // The search counts too, so that a pass does not repeat it for every channel.
     return budget_.count_leader_move();
   }
@@ -258,7 +263,7 @@ void ReplicaMover::leave_avoided_mergers(const ChannelEntry& channel, MoveCounts
   if (channel.state != ChannelState::live || status.leader != leader) return;
   if (state_.is_avoided(leader)) {
     const NodeId successor = find_least_leading_follower(channel);
-    if (successor != NodeId::none && !state_.is_avoided(successor)) {
+    if (successor != NodeId::none && !state_.is_avoided(successor) && !state_.had_busy_network(successor)) {
       // Handovers in one batch would wait for each other at the successors.
       if (move_counts[leader]++ <= state_.get_status(leader).usage.leader_count / 8)
         move_leader(channel, successor);
@@ -281,7 +286,8 @@ void ReplicaMover::leave_avoided_mergers(const ChannelEntry& channel, MoveCounts
 
 std::vector<NodeId> ReplicaMover::update_stable_mergers() {
   const auto is_fit = [this](NodeId merger) {
-    return state_.is_eligible(merger) && !is_poorly_connected(state_, merger) && !has_busy_network(merger);
+    return state_.is_eligible(merger) && !is_poorly_connected(state_, merger) &&
+           !state_.has_busy_network(merger);
   };
   std::erase_if(eligible_since_, [&](const auto& item) { return !is_fit(item.first); });
   std::vector<NodeId> mergers;
@@ -304,29 +310,23 @@ bool ReplicaMover::is_balanceable(const ChannelEntry& channel) const {
          });
 }
 
-void ReplicaMover::rebalance_leaders(const std::vector<NodeId>& mergers) {
-  const auto get_leader_weight = [this](NodeId merger) {
-    return state_.get_status(merger).usage.leader_weight;
-  };
-  int64_t total_weight = 0;
-  for (const NodeId merger : mergers) total_weight += get_leader_weight(merger);
-  const int64_t mean_weight =
-      total_weight / std::max<int64_t>(mergers.size() - count_avoided_members(state_, mergers), 1);
-  const int64_t max_weight = mean_weight + mean_weight * leader_imbalance_percent / 100;
-
-  std::set<NodeId> involved;
+void ReplicaMover::rebalance_leaders() {
+  MoveCounts move_counts;
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
-    if (!budget_.allows_rebalancing()) return;
+    if (!is_movable(channel) || is_changing_member(channel)) continue;
     const NodeId source = channel.replicas.front();
-    if (involved.contains(source) || !is_balanceable(channel) || get_leader_weight(source) <= max_weight)
+    const int64_t max_count = 1 + state_.get_status(source).usage.leader_count / leaders_per_move;
+    if (move_counts[source] >= max_count) continue;
+    const LeaderBalance balance = state_.has_busy_network(source) ? LeaderBalance::congestion
+                                  : budget_.is_in_outage()        ? LeaderBalance::outage
+                                                                  : LeaderBalance::routine;
+    if (balance == LeaderBalance::routine && !(budget_.allows_rebalancing() && is_balanceable(channel)))
       continue;
-    const int64_t weight = get_weight(channel);
-    const NodeId target = find_least_leading_follower(channel);
-    if (target == NodeId::none || state_.is_avoided(target)) continue;
-    const bool is_imbalanced = get_leader_weight(source) - 2 * weight >= max_weight &&
-                               get_leader_weight(target) + 2 * weight <= get_leader_weight(source);
-    if (!is_imbalanced || involved.contains(target)) continue;
-    involved.insert({source, target});
+    const NodeId target = choose_next_leader(state_, channel, balance,
+                                             [&](NodeId merger) { return move_counts[merger] < max_count; });
+    if (target == NodeId::none) continue;
+    ++move_counts[source];
+    ++move_counts[target];
     move_leader(channel, target);
   }
 }

@@ -26,7 +26,8 @@ class ReplicaMover {
   bool is_leaving_for_good(NodeId merger) const;
   /// `merger` is running, but is draining or ineligible.
   bool is_evacuating(NodeId merger) const;
-  bool has_busy_network(NodeId merger) const;
+  /// For how long `voter` may lag behind `leader`, which must be in the view, before it is replaced.
+  Duration get_lag_timeout(NodeId leader, NodeId voter) const;
   /// The last of its replicas does not vote yet.
   bool is_changing_member(const ChannelEntry& channel) const;
   bool is_running(NodeId merger) const;
@@ -45,7 +46,7 @@ class ReplicaMover {
   /// Returns the mergers that have been fit for a while.
   std::vector<NodeId> update_stable_mergers();
   bool is_balanceable(const ChannelEntry& channel) const;
-  void rebalance_leaders(const std::vector<NodeId>& mergers);
+  void rebalance_leaders();
   void rebalance_replicas(const std::vector<NodeId>& mergers);
   bool should_move(const ChannelEntry& channel, NodeId source, const NodeEntry& target) const;
   NodeId find_least_leading_follower(const ChannelEntry& channel) const;

@@ -49,7 +49,8 @@ TEST_F(MoveBudgetTest, TwoFailedMergersAreRepairedAtOnce) {
 TEST_F(MoveBudgetTest, ZoneThatFailsWithTheCoordinatorIsRepairedGraduallyAndCompletely) {
   kill_zone();
   kill_coordinator(get_leader());
-  simulation_.run_for(8s);
+  // The zone may return for 30 s, and not only for the 5 s of other outages.
+  simulation_.run_for(25s + 8s);
   EXPECT_EQ(count_replicas_in_zone(), channel_count);
   EXPECT_THAT(count_moves("replica_move_count", 10s), AllOf(Gt(30), Le(70)));
   simulation_.run_for(70s);
@@ -64,14 +65,36 @@ TEST_F(MoveBudgetTest, ReturningZoneGetsItsLeadershipsGradually) {
     // The others must not be repaired at once just because they are only a few.
     simulation_.run_for(100ms);
   }
-  EXPECT_EQ(count_moves("replica_move_count", 10s), 0);
-  int total_count = 0;
-  for (int second = 0; second < 20; ++second) {
-    const int count = count_moves("leader_move_count", 1s);
-    EXPECT_LE(count, 36);
-    total_count += count;
-  }
-  EXPECT_GT(total_count, 0);
+  const int replica_move_count = get_status()["counters"]["replica_move_count"];
+  for (int second = 0; second < 10; ++second) EXPECT_LE(count_moves("leader_move_count", 1s), 36);
+  EXPECT_EQ(get_status()["counters"]["replica_move_count"], replica_move_count);
+  for (const TestNode* merger : mergers_) EXPECT_THAT(count_leaders(*merger), AllOf(Gt(8), Le(18)));
+  for (int second = 0; second < 20; ++second) EXPECT_LE(count_moves("leader_move_count", 1s), 36);
+}
+
+TEST_F(MoveBudgetTest, MostOfAZoneIsRepairedAfterAShortHold) {
+  for (const size_t index : {1, 4, 7, 10, 13, 16}) kill_node(*mergers_[index]);
+  EXPECT_EQ(count_moves("replica_move_count", 4s), 0);
+  EXPECT_GT(count_moves("replica_move_count", 6s), 0);
+}
+
+TEST_F(MoveBudgetTest, ZoneIsNotRepairedOverBusyNetworks) {
+  for (TestNode* merger : mergers_) merger->load.network_delay = 15ms;
+  kill_zone();
+  EXPECT_EQ(count_moves("replica_move_count", 45s), 0);
+  for (TestNode* merger : mergers_) merger->load.network_delay = 0ms;
+  EXPECT_GT(count_moves("replica_move_count", 15s), 0);
+}
+
+TEST_F(MoveBudgetTest, BusyNetworkMovesSomeLeadershipsOnceAndNoReplica) {
+  const size_t leader_count = count_leaders(*mergers_[0]);
+  output_activity_.excess_lag = 5s;
+  mergers_[0]->load.network_delay = 15ms;
+  EXPECT_EQ(count_moves("replica_move_count", 5s), 0);
+  EXPECT_THAT(count_leaders(*mergers_[0]), AllOf(Gt(leader_count / 2), Le(leader_count - 2)));
+  output_activity_.excess_lag = 0s;
+  mergers_[0]->load.network_delay = 0ms;
+  EXPECT_EQ(count_moves("leader_move_count", 30s), 0);
 }
 
 TEST_F(MoveBudgetTest, LostMergerIsRepairedAtOnceDuringAnOutage) {

@@ -1,0 +1,43 @@
+#include "roles/coordinator/admission/network_capacity.h"
+
+#include "roles/coordinator/cluster_state.h"
+
+namespace tracksplit {
+namespace {
+
+/// Fewer may have a cause of their own, such as a repair, and the others can take new channels.
+constexpr size_t min_busy_merger_count = 3;
+/// After the loss of the spare zones, the rest is for backlogs and for the imbalance of leaderships.
+constexpr int64_t max_percent_without_spare_zones = 90;
+/// A start waits about this long before it is told to retry.
+constexpr Duration exhaustion_time = 1500ms;
+
+}  // namespace
+
+void NetworkCapacity::update(const ClusterState& state) {
+  size_t merger_count = 0;
+  std::vector<NodeId> busy_mergers;
+  std::set<std::string_view> zones;
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (node.role != Role::merger || node.state == NodeState::lost) continue;
+    zones.insert(node.zone);
+    if (!state.is_available(id)) continue;
+    ++merger_count;
+    if (state.has_busy_network(id)) busy_mergers.push_back(id);
+  }
+  const bool is_busy = busy_mergers.size() >= min_busy_merger_count && 4 * busy_mergers.size() > merger_count;
+  busy_merger_ = is_busy ? busy_mergers.front() : NodeId::none;
+  const Duration elapsed = state.now() - std::exchange(update_time_, state.now());
+  busy_time_ = std::clamp(busy_time_ + (is_busy ? elapsed : -elapsed), 0us, exhaustion_time);
+  is_exhausted_ = is_exhausted_ ? busy_time_ > 0us : busy_time_ == exhaustion_time;
+
+  const auto zone_count = std::ssize(zones);
+  const int64_t spare_count = state.get_policy().headroom.spare_zone_count;
+  admitted_percent_ = admitted_share_percent;
+  if (spare_count != 0 && zone_count > spare_count) {
+    admitted_percent_ = std::min(admitted_percent_,
+                                 max_percent_without_spare_zones * (zone_count - spare_count) / zone_count);
+  }
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/stored/directory_entries.h"
+
+namespace tracksplit {
+
+class ClusterState;
+
+/// Of a merger's bandwidth. Three mergers can then take over the replicas of a fourth.
+inline constexpr int64_t admitted_share_percent = 70;
+
+/// What the networks of all mergers together can carry. A rule for each merger alone would admit channels
+/// until every link is full, and then no leadership could move and no failure be absorbed.
+class NetworkCapacity {
+ public:
+  /// Call it a few times per second.
+  void update(const ClusterState& state);
+
+  /// The network of over a quarter of the mergers is busy.
+  bool is_busy() const { return busy_merger_ != NodeId::none; }
+  /// One of those mergers, or none.
+  NodeId get_busy_merger() const { return busy_merger_; }
+  /// It has been busy for most of the last few seconds, so new channels are refused.
+  bool is_exhausted() const { return is_exhausted_; }
+  /// The share of a merger's bandwidth that new channels may reserve, in percent.
+  int64_t get_admitted_percent() const { return admitted_percent_; }
+
+ private:
+  NodeId busy_merger_ = NodeId::none;
+  Instant update_time_;
+  /// Grows while the network is busy, and shrinks otherwise.
+  Duration busy_time_{};
+  bool is_exhausted_ = false;
+  int64_t admitted_percent_ = admitted_share_percent;
+};
+
+}  // namespace tracksplit
