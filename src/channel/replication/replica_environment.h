@@ -49,6 +49,8 @@ struct ReplicaEffects {
   std::vector<LogRead> reads;
   /// A follower does not receive the entries that are being written, so they will be read again.
   bool expects_reads = false;
+  /// Commits have waited long for these followers, whose links may be full.
+  std::vector<NodeId> awaited_followers;
 };
 
 /// All that the replicas of one node know of the outside world, and all that they do to it. Their owner

@@ -181,6 +181,16 @@ void Replicator::handle_read(const LogRead& read, LogSuffix suffix) {
   send_suffix(*follower, std::move(suffix));
 }
 
+void Replicator::check_sync_delay(Follower& follower) {
+  if (!follower.is_needed || follower.mode != Mode::streaming ||
+      follower.synced_index >= follower.timed_index) {
+    follower.timed_index = follower.next_index - 1;
+    follower.timed_since = environment_.now;
+  } else if (environment_.now - follower.timed_since >= environment_.timing.links.get_retry_delay()) {
+    environment_.effects.awaited_followers.push_back(follower.node);
+  }
+}
+
 void Replicator::handle_tick() {
   const bool was_isolated =
       std::exchange(is_isolated_, !environment_.is_quorum(log_.get_membership(), [&](NodeId node) {
@@ -188,6 +198,7 @@ void Replicator::handle_tick() {
       }));
   for (Follower& follower : followers_) {
     follower.is_needed = is_needed_for_commit(follower.node);
+    check_sync_delay(follower);
     if (follower.mode != Mode::streaming || !environment_.is_up(follower.node))
       environment_.effects.expects_reads = true;
     if (follower.mode == Mode::catching_up) {

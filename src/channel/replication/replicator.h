@@ -71,6 +71,9 @@ class Replicator {
     /// The next chunk is read once this index is synced, and the one after it once last_chunk_index is.
     LogIndex awaited_index{};
     LogIndex last_chunk_index{};
+    /// An entry that had been sent by `timed_since`.
+    LogIndex timed_index{};
+    Instant timed_since;
   };
 
   const Follower* find_follower(NodeId node) const;
@@ -80,6 +83,7 @@ class Replicator {
   void stream_entries(Follower& follower);
   uint64_t make_read_token(const Follower& follower) const;
   bool is_needed_for_commit(NodeId peer) const;
+  void check_sync_delay(Follower& follower);
   void continue_catch_up(Follower& follower);
 
   ReplicaEnvironment& environment_;

@@ -429,7 +429,7 @@ class Merger::Impl {
             .has_cutoff = lag_announcer_.has_cutoff(),
             .unreachable_mergers = peers_.list_unreachable_peers(),
             .is_cut_off = replica_context_.environment.cut_off_mask != 0,
-            .network_delay = links_.get_network_delay()};
+            .network_delay = peers_.get_network_delay()};
   }
 
   Runtime& runtime_;

@@ -39,6 +39,21 @@ PeerState PeerTable::get_state(NodeId node) {
   return state;
 }
 
+void PeerTable::probe_backlog(NodeId node) {
+  const PeerState state = get_state(node);
+  if (!state.is_up || state.is_suspected) return;
+  // A peer that has paused for this long is suspected.
+  const Timing& timing = links_.get_timing();
+  if (links_.probe_link(*get_link(node)) >= 3 * timing.heartbeat_interval)
+    backlog_end_time_ = runtime_.get_observed_time() + timing.get_reply_timeout();
+}
+
+Duration PeerTable::get_network_delay() const {
+  // The backlog itself is no measure of the other links, and must not refuse channels.
+  const bool has_backlog = runtime_.get_observed_time() < backlog_end_time_;
+  return std::max(links_.get_network_delay(), has_backlog ? max_queueing_delay : 0us);
+}
+
 void PeerTable::add_accepted_link(const Link& link) {
   accepted_links_[link.get_peer()].insert(link.get_id());
   if (const auto peer = peers_.find(link.get_peer()); peer != peers_.end())

@@ -23,7 +23,11 @@ class PeerTable {
   void remove_accepted_link(const Link& link);
   /// Returns the running mergers that this one has tried to reach for a while, and cannot.
   std::vector<NodeId> list_unreachable_peers() const;
-  Duration get_network_delay() const { return links_.get_network_delay(); }
+  /// Tests whether the link to `node` is the reason why commits wait for it. With fair queueing, a full
+  /// interface delays only its busiest links, which LinkPool::get_network_delay() takes for slow peers.
+  void probe_backlog(NodeId node);
+  /// LinkPool::get_network_delay(), but at least that of a busy network while such a link has a backlog.
+  Duration get_network_delay() const;
 
   /// Dropped unless the link is up; every replication message is repeated or superseded.
   template <class Message>
@@ -53,6 +57,8 @@ class PeerTable {
   std::map<NodeId, Peer> peers_;
   /// Those that are up. After a reconnect, a peer can briefly have two.
   std::map<NodeId, std::set<LinkId>> accepted_links_;
+  /// In observed time.
+  Instant backlog_end_time_;
 };
 
 }  // namespace tracksplit

@@ -19,6 +19,7 @@ void ReplicaDriver::apply_effects() {
   for (const auto& [peer, message] : effects.messages) context_.peers.send_replica_message(peer, message);
   effects.messages.clear();
   if (std::exchange(effects.expects_reads, false)) context_.store.expect_reads();
+  for (const NodeId peer : std::exchange(effects.awaited_followers, {})) context_.peers.probe_backlog(peer);
   log_.submit_writes();
   context_.load_meter.record_write(context_.environment.now, log_.get_last_ticket());
   if (effects.reads.empty()) return;

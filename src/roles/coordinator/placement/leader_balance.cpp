@@ -9,8 +9,6 @@ namespace {
 
 /// A leader does not hand over sooner after its election.
 constexpr Duration min_placement_age = 10 * control_timing.heartbeat_interval;
-/// A merger that has just connected has not reported its load yet.
-constexpr Duration min_connection_age = 4 * load_report_interval;
 
 /// A handover costs the viewers a short gap, so it needs a difference of a fifth and over three channels.
 bool is_imbalanced(int64_t source_weight, int64_t target_weight, int64_t channel_weight) {
@@ -25,13 +23,16 @@ bool can_lead(const ClusterState& state, const ChannelEntry& channel, NodeId mer
                              compute_max_viewer_delay(*channel.config) > 0us;
   return state.is_eligible(merger) && !status.is_suspected && !is_poorly_connected(state, merger) &&
          !status.load.is_starved && !status.was_evacuated && merger != channel_status.lagging_voter &&
-         !lacks_history && state.now() - status.connect_time >= min_connection_age;
+         !lacks_history && status.report_time >= status.connect_time;
 }
 
 bool is_improvement(const ClusterState& state, NodeId source, NodeId target, int64_t weight,
                     LeaderBalance balance) {
   const int64_t source_weight = state.get_status(source).usage.leader_weight;
   const int64_t target_weight = state.get_status(target).usage.leader_weight;
+  // The remaining mergers have little slack, so they share the leaderships more evenly.
+  if (balance == LeaderBalance::outage && !state.had_busy_network(target) && !state.is_avoided(target))
+    return source_weight >= target_weight + target_weight / 20 + 2 * weight;
   if (balance != LeaderBalance::congestion) {
     return !state.has_busy_network(target) && !state.is_avoided(target) &&
            is_imbalanced(source_weight, target_weight, weight);
@@ -41,7 +42,7 @@ bool is_improvement(const ClusterState& state, NodeId source, NodeId target, int
   if (!state.had_busy_network(target))
     return !is_imbalanced(target_weight + weight, source_weight - weight, weight);
   return target_weight + 2 * weight <= source_weight &&
-         state.get_status(target).load.network_delay < state.get_status(source).load.network_delay;
+         state.get_status(target).load.network_delay <= state.get_status(source).load.network_delay;
 }
 
 }  // namespace
@@ -50,8 +51,11 @@ NodeId choose_next_leader(const ClusterState& state, const ChannelEntry& channel
                           const std::function<bool(NodeId)>& is_allowed) {
   const ChannelStatus& status = state.get_status(channel.id);
   const NodeId source = channel.replicas.front();
+  // A new coordinator starts with a placement_time of zero.
+  const bool is_recent =
+      status.placement_time != Instant() && state.now() - status.placement_time < min_placement_age;
   if (channel.state != ChannelState::live || status.leader != source || !state.is_available(source) ||
-      state.now() - status.placement_time < min_placement_age)
+      is_recent)
     return NodeId::none;
   const int64_t weight = compute_replica_demand(*channel.config).weight;
   const auto get_rank = [&](NodeId merger) {

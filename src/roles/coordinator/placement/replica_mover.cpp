@@ -172,10 +172,11 @@ void ReplicaMover::add_replica(const ChannelEntry& channel) {
 
 void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
   const ChannelStatus& status = state_.get_status(channel.id);
-  // A merger may reach the coordinator, and yet not the leader or its own disk.
+  // A merger may reach the coordinator, and yet not the leader or its own disk. A new coordinator first
+  // learns whether many mergers have failed with its predecessor.
   const auto is_inactive = [&](NodeId merger) {
     return has_failed(merger) ||
-           (merger == status.lagging_voter && is_running(status.leader) &&
+           (merger == status.lagging_voter && is_link_state_known_ && is_running(status.leader) &&
             state_.now() - status.lagging_since >= get_lag_timeout(status.leader, merger));
   };
   // A backfill can make a merger temporarily ineligible. Its replacement would start the same backfill again,
@@ -311,19 +312,23 @@ bool ReplicaMover::is_balanceable(const ChannelEntry& channel) const {
 }
 
 void ReplicaMover::rebalance_leaders() {
+  using enum LeaderBalance;
   MoveCounts move_counts;
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
     if (!is_movable(channel) || is_changing_member(channel)) continue;
     const NodeId source = channel.replicas.front();
     const int64_t max_count = 1 + state_.get_status(source).usage.leader_count / leaders_per_move;
-    if (move_counts[source] >= max_count) continue;
-    const LeaderBalance balance = state_.has_busy_network(source) ? LeaderBalance::congestion
-                                  : budget_.is_in_outage()        ? LeaderBalance::outage
-                                                                  : LeaderBalance::routine;
-    if (balance == LeaderBalance::routine && !(budget_.allows_rebalancing() && is_balanceable(channel)))
-      continue;
-    const NodeId target = choose_next_leader(state_, channel, balance,
-                                             [&](NodeId merger) { return move_counts[merger] < max_count; });
+    const auto has_budget = [&](NodeId merger) { return move_counts[merger] < max_count; };
+    NodeId target = NodeId::none;
+    // Only a move because of congestion must wait for its effect on the source.
+    if (budget_.is_in_outage()) target = choose_next_leader(state_, channel, outage, has_budget);
+    if (target == NodeId::none && has_budget(source)) {
+      if (state_.has_busy_network(source)) {
+        target = choose_next_leader(state_, channel, congestion, has_budget);
+      } else if (budget_.allows_rebalancing() && is_balanceable(channel)) {
+        target = choose_next_leader(state_, channel, routine, has_budget);
+      }
+    }
     if (target == NodeId::none) continue;
     ++move_counts[source];
     ++move_counts[target];
