@@ -68,7 +68,7 @@ void add_merger_command(CLI::App& app) {
       ->capture_default_str();
   command
       ->add_option("--max-kbps", flags->merger.max_kbps,
-                   "Limit on the logged bandwidth, of which new channels get 70%; 0 is unlimited")
+                   "Limit on the logged bandwidth, of which new channels get at most 70%; 0 is unlimited")
       ->capture_default_str();
   command
       ->add_option("--max-disk-mib", flags->max_disk_mib,

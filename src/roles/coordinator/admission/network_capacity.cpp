@@ -1,5 +1,7 @@
 #include "roles/coordinator/admission/network_capacity.h"
 
+#include <fmt/format.h>
+
 #include "roles/coordinator/cluster_state.h"
 
 namespace tracksplit {
@@ -29,7 +31,12 @@ void NetworkCapacity::update(const ClusterState& state) {
   busy_merger_ = is_busy ? busy_mergers.front() : NodeId::none;
   const Duration elapsed = state.now() - std::exchange(update_time_, state.now());
   busy_time_ = std::clamp(busy_time_ + (is_busy ? elapsed : -elapsed), 0us, exhaustion_time);
-  is_exhausted_ = is_exhausted_ ? busy_time_ > 0us : busy_time_ == exhaustion_time;
+  const bool is_exhausted = is_exhausted_ ? busy_time_ > 0us : busy_time_ == exhaustion_time;
+  if (!std::exchange(is_exhausted_, is_exhausted) && is_exhausted) {
+    state.record_event(
+        fmt::format("new channels are refused, because the network of {} of {} mergers is busy",
+                    busy_mergers.size(), merger_count));
+  }
 
   const auto zone_count = std::ssize(zones);
   const int64_t spare_count = state.get_policy().headroom.spare_zone_count;

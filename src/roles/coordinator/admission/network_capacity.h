@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {

@@ -5,9 +5,9 @@
 
 namespace tracksplit {
 
-/// The one budget for moves of replicas and leaderships. The failure of a few mergers is repaired at once. If
-/// many fail or lag together, the cause is a zone or the network: they will probably return, and copies would
-/// only add to the load of the rest. See journal/move-budget.md.
+/// The one budget for moves of replicas, and for routine ones of leaderships. The failure of a few mergers is
+/// repaired at once. If many fail or lag together, the cause is a zone or the network: they will probably
+/// return, and copies would only add to the load of the rest. See journal/move-budget.md.
 class MoveBudget {
  public:
   explicit MoveBudget(const ClusterState& state) : state_(state) {}
