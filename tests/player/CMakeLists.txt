@@ -7,6 +7,7 @@ add_test(NAME player.units COMMAND node --test ${CMAKE_CURRENT_SOURCE_DIR}/strea
                                    ${CMAKE_CURRENT_SOURCE_DIR}/hls_source_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/hls_replays_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/media_writer_test.mjs
+                                   ${CMAKE_CURRENT_SOURCE_DIR}/overlay_texts_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/tracksplit_player_test.mjs)
 
 # Sync is observed in real time, so these run like the scenarios: in the release build, on reserved cores.

@@ -4,6 +4,7 @@ import { CaptionTrack } from './caption_track.js';
 import { DelayController, STALL_LEVELS_S } from './delay_controller.js';
 import { MediaWriter } from './media_writer.js';
 import { Rendition, UnitFlag } from './messages.js';
+import { OverlayTexts } from './overlay_texts.js';
 import { PlaybackSteering } from './playback_steering.js';
 import { ReplayGate } from './replay_gate.js';
 import { getRetryDelayMs } from './retry_policy.js';
@@ -42,6 +43,7 @@ function getUnitMarks(track, unit) {
 export class FrameSource {
   /** @type {Language[]} */
   languages = [];
+  overlayTexts = new OverlayTexts();
 
   #video;
   #settings;
@@ -192,6 +194,7 @@ export class FrameSource {
       if (timeline.steering.cannotStart) return this.#fallBackToHls();
       timeline.steering.steerPlayback(now, timeline.writer.audioEnd, isBacklog);
     }
+    for (const each of bundle.frames) if (each.flags & UnitFlag.keyframe) this.overlayTexts.addKeyframe(each);
     for (const caption of bundle.captions) this.#captions.addCaption(caption);
   }
 

@@ -3,6 +3,7 @@
 import { handleFatalErrors } from './hls_continuity.js';
 import { adaptLatency, getLatencyOptions, makePlaylistLoader, measureRoundTrip } from './hls_latency.js';
 import { HlsReplays } from './hls_replays.js';
+import { OVERLAY_TEXTS_UUID, OverlayTexts } from './overlay_texts.js';
 import { ReplayGate } from './replay_gate.js';
 import { getRetryDelayMs } from './retry_policy.js';
 import { SegmentPrefetcher } from './segment_prefetcher.js';
@@ -51,6 +52,7 @@ export class HlsSource {
   languages = [];
   /** @type {Hls | null} */
   hls = null;
+  overlayTexts = new OverlayTexts();
 
   #video;
   #settings;
@@ -229,6 +231,11 @@ export class HlsSource {
     hls.once(Events.LEVEL_UPDATED, (_, { details }) => this.#position.restorePosition(hls, this.#video, details, this.#loading.signal));
     hls.on(Events.FRAG_PARSED, (_, data) =>
       keepSegmentPartial(data, this.#playlists[data.frag.type === 'audio' ? 'audio' : 'video']));
+    hls.on(Events.FRAG_PARSING_USERDATA, (_, { samples }) => {
+      for (const { uuid, pts, userDataBytes } of samples) {
+        if (uuid === OVERLAY_TEXTS_UUID && userDataBytes) this.overlayTexts.addMessage(pts, userDataBytes);
+      }
+    });
     this.#replays.interceptAppends(hls, HlsClass, this.#video, () => this.#replayGate.checkPosition());
     hls.on(Events.ERROR, (_, { type }) => {
       if (type === HlsClass.ErrorTypes.NETWORK_ERROR) this.#checkEdge();

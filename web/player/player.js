@@ -38,7 +38,7 @@ const PREFERENCES_KEY = 'tracksplit-player';
 const video = getElement('video', HTMLVideoElement);
 const languageSelect = getElement('language', HTMLSelectElement);
 const [channelInput, tokenInput, captionsCheckbox] = ['channel', 'token', 'captions'].map((id) => getElement(id, HTMLInputElement));
-const [soundButton, liveButton, fallbackLabel, statusLabel] = ['sound', 'live', 'fallback', 'status']
+const [soundButton, liveButton, fallbackLabel, statusLabel, overlayLabel, slate] = ['sound', 'live', 'fallback', 'status', 'overlay', 'slate']
   .map((id) => getElement(id, HTMLElement));
 const parameters = new URLSearchParams(location.search);
 const channel = parameters.get('channel')?.trim();
@@ -121,6 +121,8 @@ function startPlayer(channel) {
     document.body.classList.toggle('watching', player.state in PLAYBACK_TEXTS || player.state === 'reconnecting');
     const marksText = player.marks.map(formatMark).filter(Boolean).join(', ');
     setText(fallbackLabel, performance.now() < notice.endTime ? notice.text : marksText);
+    setText(overlayLabel, player.overlayText);
+    slate.hidden = player.state in PROBLEM_TEXTS || !player.marks.some(({ track, content }) => track === 'video' && content === 'withheld');
     if (listedLanguages !== player.languages) {
       listedLanguages = player.languages;
       languageSelect.replaceChildren(...listedLanguages.map((item) => new Option(formatLanguageOption(item), item.name)));

@@ -32,6 +32,7 @@
  * @property {boolean} isBehind Whether the network has left playback far behind the live position.
  * @property {boolean} isStalled Whether the source holds the picture for lack of media, which the element does not report.
  * @property {() => Mark[]} updateMarks Returns the marks at the element's position.
+ * @property {import('./overlay_texts.js').OverlayTexts} overlayTexts
  * @property {() => void} applySettings
  * @property {() => void} stopLoading Keeps the picture.
  * @property {() => void} destroy

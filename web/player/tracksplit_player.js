@@ -18,7 +18,7 @@ export const DELAYS = /** @type {const} */ (['smooth', 'default', 'lowest']);
 const FINAL_PROBLEMS = ['token-missing', 'token-invalid', 'token-expired', 'token-revoked'];
 
 /**
- * Fires "change" when `state`, `languages`, `language`, `showsCaptions` or `marks` may have changed, and
+ * Fires "change" when `state`, `languages`, `language`, `showsCaptions`, `overlayText` or `marks` may have changed, and
  * "languagerefused", whose `detail` is a Problem, when its token does not allow a change of language.
  */
 export class TracksplitPlayer extends EventTarget {
@@ -97,6 +97,10 @@ export class TracksplitPlayer extends EventTarget {
 
   set language(name) {
     this.#updateSettings({ language: name });
+  }
+
+  get overlayText() {
+    return this.#source?.overlayTexts.getText(this.#video.currentTime, this.language ?? '') ?? '';
   }
 
   get showsCaptions() {

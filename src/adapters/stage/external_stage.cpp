@@ -241,6 +241,7 @@ std::string format_start_line(const OfferLease& offer) {
       {"language", dot_index == std::string::npos ? "" : offer.track.name.substr(dot_index + 1)},
       {"source", offer.track.source == Source::video ? "video" : "audio"},
       {"format", offer.format == MediaFormat::h264_aac ? "h264_aac" : "synthetic"},
+      {"max_latency_ms", offer.track.stage.max_latency / 1ms},
       {"parameters", parameters}};
   if (const auto& lane = offer.track.lane) start["lane"] = {{"index", lane->index}, {"count", lane->count}};
   if (offer.track.analyser) start["has_annotations"] = true;

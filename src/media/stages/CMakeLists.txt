@@ -17,8 +17,8 @@ target_link_libraries(tracksplit_stages PUBLIC
   tracksplit_aac tracksplit_net nlohmann_json::nlohmann_json PkgConfig::stage_ffmpeg)
 
 add_library(tracksplit_video_coding STATIC
-  analyser_stage.cpp annotation.cpp h264_decoder.cpp h264_encoder.cpp picture.cpp picture_converter.cpp
-  picture_history.cpp presentation_queue.cpp rendition_encoder.cpp video_filter_stage.cpp)
+  analyser_stage.cpp annotation.cpp frame_shedder.cpp h264_decoder.cpp h264_encoder.cpp picture.cpp
+  picture_converter.cpp picture_history.cpp presentation_queue.cpp rendition_encoder.cpp video_filter_stage.cpp)
 target_include_directories(tracksplit_video_coding SYSTEM PUBLIC ${OPENCV_INCLUDE_DIRECTORY})
 target_link_libraries(tracksplit_video_coding PUBLIC
   tracksplit_h264 tracksplit_stages PkgConfig::avfilter opencv_core opencv_imgproc)
@@ -36,12 +36,13 @@ install(FILES LICENSE.blazeface DESTINATION share/doc/tracksplit)
 execute_process(COMMAND ${FLATC_PROGRAM} --cpp --scoped-enums -o ${CMAKE_CURRENT_BINARY_DIR}/generated
                         ${CMAKE_CURRENT_SOURCE_DIR}/tflite_model.fbs COMMAND_ERROR_IS_FATAL ANY)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS tflite_model.fbs)
-add_library(tracksplit_face_tracker STATIC change_detector.cpp face_detector.cpp face_tracker.cpp neural_network.cpp)
+add_library(tracksplit_face_tracker STATIC
+  change_detector.cpp entry_detector.cpp face_detector.cpp face_tracker.cpp neural_network.cpp)
 target_include_directories(tracksplit_face_tracker SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)
 target_link_libraries(tracksplit_face_tracker PUBLIC tracksplit_video_coding XNNPACK)
 
-add_library(tracksplit_video_effects STATIC blur.cpp overlay.cpp text_image.cpp)
-target_link_libraries(tracksplit_video_effects PUBLIC tracksplit_video_coding PRIVATE PkgConfig::pangocairo)
+add_library(tracksplit_video_effects STATIC blur.cpp blur_policy.cpp overlay.cpp overlay_image.cpp text_image.cpp)
+target_link_libraries(tracksplit_video_effects PUBLIC tracksplit_video_coding PRIVATE PkgConfig::pangocairo absl::strings)
 
 add_library(tracksplit_translation STATIC
   glossary.cpp sentence_queue.cpp translation_model.cpp wav_file.cpp word_tokens.cpp)

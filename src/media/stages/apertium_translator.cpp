@@ -99,6 +99,8 @@ std::string ApertiumTranslator::translate_phrase(std::string text) {
     return absl::ascii_ispunct(character) && std::string_view("',.;:?!").find(character) == std::string::npos;
   };
   std::ranges::replace_if(text, is_markup, ' ');
+  // A recognizer may write only lower case, in which Apertium does not know the pronoun.
+  text = absl::StrReplaceAll(' ' + text, {{" i ", " I "}, {" i'", " I'"}});
   // The pair spa-ita takes the Spanish preposition "para" for a form of the verb "parir".
   return absl::StrReplaceAll(normalize_spaces(process_->exchange_message(normalize_spaces(text) + '\n')),
                              {{"partorisca", "per"}, {"Partorisca", "Per"}});

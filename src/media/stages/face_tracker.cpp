@@ -52,7 +52,7 @@ std::vector<cv::RotatedRect> FaceTracker::locate_faces(const AVFrame& picture, S
   scan_for_faces(picture, has_new_size);
   erase_ended_tracks();
 
-  std::vector<cv::RotatedRect> regions;
+  std::vector<cv::RotatedRect> regions = entry_detector_.find_entries(picture, timestamp);
   for (const Track& track : tracks_) {
     if (!track.is_confirmed) continue;
     const Face& face = track.face;

@@ -2,6 +2,7 @@
 
 #include "base/core/time.h"
 #include "media/stages/change_detector.h"
+#include "media/stages/entry_detector.h"
 #include "media/stages/face_detector.h"
 #include "media/stages/stage_parameters.h"
 
@@ -16,7 +17,8 @@ class FaceTracker {
 
   explicit FaceTracker(StageParameters& parameters);
 
-  /// Returns the ellipses that cover the faces of a YUV420P picture. Timestamps must increase.
+  /// Returns the ellipses that cover the faces of a YUV420P picture, and what may be a face that is entering
+  /// it. Timestamps must increase.
   std::vector<cv::RotatedRect> locate_faces(const AVFrame& picture, SourceTime timestamp);
 
  private:
@@ -51,6 +53,7 @@ class FaceTracker {
   FaceDetector detector_;
   const Duration scan_interval_;
   ChangeDetector change_detector_;
+  EntryDetector entry_detector_;
   cv::Size picture_size_;
   SourceTime timestamp_ = SourceTime::min();
   SourceTime previous_timestamp_;

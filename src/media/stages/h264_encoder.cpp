@@ -43,12 +43,20 @@ void H264Encoder::encode_picture(const AVFrame& picture, int frame_rate,
   int packet_count = 0;
   encode_frame(*encoder_, picture, [&](const AVPacket& packet) {
     ++packet_count;
+    const std::span<const uint8_t> frame(packet.data, packet.size);
+    if ((packet.flags & AV_PKT_FLAG_KEY) != 0) sequence_parameters_ = h264::parse_sequence_parameters(frame);
+    last_header_ = h264::parse_frame_header(sequence_parameters_.value(), frame);
     on_packet(packet);
   });
   if (packet_count != 1) {
     throw std::runtime_error(
         fmt::format("the encoder returned packet_count={} for one picture", packet_count));
   }
+}
+
+std::string H264Encoder::build_repeat_frame() const {
+  if (!sequence_parameters_ || !last_header_) return {};
+  return h264::build_repeat_frame(*sequence_parameters_, {*last_header_, *last_header_, *last_header_});
 }
 
 void H264Encoder::configure_encoder(AVCodecContext& encoder) const {
@@ -80,6 +88,7 @@ void H264Encoder::configure_encoder(AVCodecContext& encoder) const {
   set_codec_option(encoder, "tune", "zerolatency");
   set_codec_option(encoder, "crf", "21");
   set_codec_option(encoder, "forced-idr", "1");
+  set_codec_option(encoder, "udu_sei", "1");
   set_codec_option(encoder, "x264-params", x264_parameters);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/core/time.h"
+#include "media/h264/repeat_frame.h"
 #include "media/stages/picture.h"
 #include "media/stages/stage_parameters.h"
 
@@ -27,12 +28,17 @@ class H264Encoder {
   /// `picture` is YUV420P with `pts` in microseconds. Calls `on_packet` exactly once.
   void encode_picture(const AVFrame& picture, int frame_rate,
                       const std::function<void(const AVPacket&)>& on_packet);
+  /// Returns a frame that shows the last picture again, at almost no cost. Nothing refers to it, so the
+  /// encoder's later frames stay valid. Empty before the first picture.
+  std::string build_repeat_frame() const;
 
  private:
   void configure_encoder(AVCodecContext& encoder) const;
 
   const Options options_;
   PictureDescription description_;
+  std::optional<h264::SequenceParameters> sequence_parameters_;
+  std::optional<h264::FrameHeader> last_header_;
   int frame_rate_ = 0;
   FfmpegPointer<AVCodecContext> encoder_;
 };

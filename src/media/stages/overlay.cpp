@@ -2,44 +2,37 @@
 
 #include <fmt/format.h>
 
-#include <filesystem>
-#include <fstream>
-
+#include "media/stages/overlay_image.h"
 #include "media/stages/text_image.h"
 
 namespace tracksplit {
 namespace {
 
-constexpr size_t max_image_file_size = 16 * 1024 * 1024;
 /// The font size and the margins are the picture's shorter side divided by this.
 constexpr int lines_per_picture = 20;
 constexpr int min_font_size = 8;
 constexpr int alpha_plane_index = 3;
-
-FfmpegPointer<AVFrame> load_png(const std::string& path) {
-  std::error_code error;
-  const size_t size = std::filesystem::file_size(path, error);
-  if (error)
-    throw std::invalid_argument(fmt::format("cannot read overlay_image={}: {}", path, error.message()));
-  if (size > max_image_file_size) {
-    throw std::invalid_argument(fmt::format("overlay_image={} exceeds {} bytes", path, max_image_file_size));
-  }
-  std::ifstream file(path, std::ios::binary);
-  const std::vector<uint8_t> content(std::istreambuf_iterator<char>(file), {});
-  FfmpegPointer<AVFrame> image;
-  decode_packet(*open_decoder("png"), content, 0,
-                [&](FfmpegPointer<AVFrame> frame) { image = std::move(frame); });
-  if (image == nullptr)
-    throw std::invalid_argument(fmt::format("overlay_image={} is not a readable PNG file", path));
-  return image;
-}
 
 /// Returns the displayed width of a sample whose height is 1. The limits bound the size of an overlay.
 double get_sample_width(const PictureDescription& description) {
   return description.sample_shape.empty() ? 1 : std::clamp(description.sample_shape.aspectRatio(), 0.25, 4.0);
 }
 
-/// Returns `source`, which has square pixels and the full range, as YUVA420P in the terms of `target`.
+/// JPEG has another matrix than most video, and the scaler converts that only from RGB.
+FfmpegPointer<AVFrame> convert_to_rgb(const AVFrame& source) {
+  auto image = allocate_picture(AV_PIX_FMT_BGRA, source.width, source.height);
+  const FfmpegPointer<SwsContext> scaler(
+      sws_getContext(source.width, source.height, static_cast<AVPixelFormat>(source.format), source.width,
+                     source.height, AV_PIX_FMT_BGRA, SWS_BILINEAR, nullptr, nullptr, nullptr));
+  if (scaler == nullptr)
+    throw std::runtime_error(fmt::format("cannot convert pixel_format={}", source.format));
+  check_ffmpeg_call(
+      sws_scale(scaler.get(), source.data, source.linesize, 0, source.height, image->data, image->linesize),
+      "convert an overlay to RGB");
+  return image;
+}
+
+/// Returns the BGRA `source`, which has square pixels, as YUVA420P in the terms of `target`.
 FfmpegPointer<AVFrame> convert_image(const AVFrame& source, const PictureDescription& target) {
   const int width = std::max(cvRound(source.width / get_sample_width(target)), 1);
   auto image = allocate_picture(AV_PIX_FMT_YUVA420P, width, source.height);
@@ -82,8 +75,8 @@ void blend_image(const AVFrame& image, cv::Point origin, AVFrame& picture) {
 
 Overlay::Overlay(StageParameters& parameters) : text_(parameters.take_text("overlay_text", "")) {
   if (!text_.empty()) check_text("overlay_text", text_);
-  const std::string image_path = parameters.take_text("overlay_image", "");
-  if (!image_path.empty()) image_ = load_png(image_path);
+  const std::string image_source = parameters.take_text("overlay_image", "");
+  if (!image_source.empty()) image_ = convert_to_rgb(*load_overlay_image(image_source));
 }
 
 void Overlay::draw_overlay(AVFrame& picture) {

@@ -5,7 +5,7 @@
 
 namespace tracksplit {
 
-/// Draws `overlay_text` at the bottom left and the PNG file `overlay_image` at the top right, if they are
+/// Draws `overlay_text` at the bottom left and `overlay_image` at the top right, if they are
 /// set.
 class Overlay {
  public:
@@ -23,7 +23,7 @@ class Overlay {
   void create_layers();
 
   const std::string text_;
-  /// As decoded from the file, or null.
+  /// BGRA, or null.
   FfmpegPointer<AVFrame> image_;
   /// Of the pictures for which `layers_` have the right size and colors.
   PictureDescription description_;

@@ -35,6 +35,18 @@ void fill_black(AVFrame& picture) {
   for (const int index : {1, 2}) get_plane(picture, index).setTo(128);
 }
 
+void draw_slate(AVFrame& picture) {
+  constexpr std::array<int, color_plane_count> background{48, 136, 123};
+  constexpr int symbol_luma = 128;
+  for (int index = 0; index < color_plane_count; ++index) get_plane(picture, index).setTo(background[index]);
+  const int bar_width = std::min(picture.width, picture.height) / 24;
+  for (const int offset : {-3 * bar_width / 2, bar_width / 2}) {
+    const cv::Rect bar(picture.width / 2 + offset, picture.height / 2 - 2 * bar_width, bar_width,
+                       4 * bar_width);
+    get_plane(picture, 0)(bar).setTo(symbol_luma);
+  }
+}
+
 cv::Mat reduce_plane(cv::Mat plane, cv::Size size) {
   // Area averaging is fast only for a factor of 2, and interpolation skips no pixel below that factor.
   while (plane.cols >= 2 * size.width && plane.rows >= 2 * size.height)

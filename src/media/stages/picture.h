@@ -30,6 +30,8 @@ PictureDescription describe_picture(const AVFrame& picture);
 cv::Mat get_plane(const AVFrame& picture, int index);
 /// `picture` is YUV420P.
 void fill_black(AVFrame& picture);
+/// Replaces a YUV420P picture by a pause symbol, which needs no language or font.
+void draw_slate(AVFrame& picture);
 /// Returns a copy of `plane` at `size`.
 cv::Mat reduce_plane(cv::Mat plane, cv::Size size);
 

@@ -3,6 +3,7 @@
 
 #include "media/stages/annotation.h"
 #include "media/stages/blur.h"
+#include "media/stages/blur_policy.h"
 #include "media/stages/overlay.h"
 #include "media/stages/video_filter_stage.h"
 
@@ -14,6 +15,7 @@ class RenderStage final : public VideoFilterStage {
   RenderStage(StageStart& start, ResultWriter write_result)
       : VideoFilterStage(start, std::move(write_result), 0us),
         has_annotations_(start.has_annotations),
+        policy_(start.parameters),
         overlay_(start.parameters) {
     // The node's cores are shared out by reservation.
     cv::setNumThreads(0);
@@ -36,8 +38,10 @@ class RenderStage final : public VideoFilterStage {
   void filter_picture(AVFrame& picture, SourceTime /*timestamp*/) override {
     for (const Region& region : regions_) {
       const cv::Rect2f box = region.get_pixel_box(cv::Size(picture.width, picture.height));
+      const cv::Point2f center = (box.tl() + box.br()) / 2;
+      if (!policy_.should_blur(center, {picture.width, picture.height})) continue;
       if (region.ellipse_angle) {
-        blur_ellipse(picture, {(box.tl() + box.br()) / 2, box.size(), *region.ellipse_angle});
+        blur_ellipse(picture, {center, box.size(), *region.ellipse_angle});
       } else {
         blur_rectangle(picture, box);
       }
@@ -46,6 +50,7 @@ class RenderStage final : public VideoFilterStage {
   }
 
   const bool has_annotations_;
+  const BlurPolicy policy_;
   Overlay overlay_;
   /// Of the unanswered live units.
   std::deque<std::string> pending_annotations_;

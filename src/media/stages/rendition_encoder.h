@@ -19,11 +19,16 @@ class RenditionEncoder {
 
   /// The arguments are those of H264Encoder::encode_picture.
   Result encode_picture(AVFrame& picture, int frame_rate);
+  /// Returns the payload that repeats the last picture in each of its renditions.
+  std::string build_repeat_frame() const;
 
  private:
   std::string encode_lower_renditions(const AVFrame& picture, int frame_rate);
+  void attach_texts(AVFrame& picture) const;
 
   H264Encoder best_encoder_;
+  /// The SEI message with `overlay_texts`, or empty.
+  const std::string texts_message_;
   /// One for each enabled entry of `lower_renditions`.
   std::vector<H264Encoder> lower_encoders_;
   PictureDescription description_;

@@ -10,7 +10,6 @@
 #include <mutex>
 
 #include "adapters/stage/external_protocol.h"
-#include "adapters/stage/media_stage_configs.h"
 #include "base/net/socket.h"
 #include "media/stages/ffmpeg.h"
 
@@ -143,6 +142,7 @@ void serve_lease(Source source, const MediaStageFactory& create_stage, AnswerStr
                    .parameters = StageParameters(start_line.at("parameters")),
                    .is_analyser = start_line.contains("lane"),
                    .has_annotations = has_annotations,
+                   .max_latency = start_line.value("max_latency_ms", int64_t{0}) * 1ms,
                    .has_sentences = start_line.value("has_sentences", false),
                    .max_replay_time = start_line.value("max_replay_ms", int64_t{0}) * 1ms,
                    .may_lack_history = start_line.value("may_lack_history", false),
@@ -161,7 +161,7 @@ void serve_lease(Source source, const MediaStageFactory& create_stage, AnswerStr
       if (has_annotations) stage->add_annotation(annotation);
       stage->process_unit(*unit);
     }
-    if (!wait_for_input(media_stage_idle_timeout)) stage->handle_idle();
+    if (!wait_for_input(0us) && !wait_for_input(stage->handle_empty_input())) stage->handle_idle();
   }
   stage->finish_stream();
 }

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "adapters/stage/media_stage_configs.h"
 #include "base/core/unit.h"
 #include "media/stages/stage_parameters.h"
 
@@ -22,6 +23,8 @@ struct StageStart {
   bool is_analyser = false;
   /// The stage has such a stage as its input.
   bool has_annotations = false;
+  /// Zero if the program does not run in real time.
+  Duration max_latency{};
   /// See StageConfig::max_replay_time.
   bool has_sentences = false;
   Duration max_replay_time{};
@@ -46,7 +49,9 @@ class MediaStage {
   virtual void add_annotation(std::string_view /*text*/) {
     throw std::invalid_argument("this stage reads no annotations, so it cannot have an input");
   }
-  /// No unit has arrived for media_stage_idle_timeout; more may follow.
+  /// No further unit is waiting. Returns how long the input may pause before handle_idle.
+  virtual Duration handle_empty_input() { return media_stage_idle_timeout; }
+  /// No unit has arrived for that time; more may follow.
   virtual void handle_idle() {}
   /// The publisher has paused; see external_pause_flag.
   virtual void handle_pause() {}

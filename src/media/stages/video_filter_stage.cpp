@@ -23,6 +23,7 @@ int get_nominal_frame_rate(const H264Decoder& decoder, Duration frame_duration) 
 VideoFilterStage::VideoFilterStage(StageStart& start, ResultWriter write_result, Duration history_duration)
     : write_result_(std::move(write_result)),
       history_(history_duration, start.may_lack_history),
+      shedder_(start.max_latency, FrameShedder::Clock::now()),
       encoder_(start.parameters) {
   if (start.is_analyser)
     throw std::invalid_argument("this stage returns no annotations, so it cannot be the input of another");
@@ -33,6 +34,11 @@ void VideoFilterStage::process_unit(const Unit& unit) {
   if (unit.has_flag(unit_flags::keyframe)) answer_pending_units();
   queue_.add_unit(unit, decoder_.decode_picture(unit));
   answer_ready_units();
+}
+
+Duration VideoFilterStage::handle_empty_input() {
+  shedder_.mark_caught_up();
+  return MediaStage::handle_empty_input();
 }
 
 void VideoFilterStage::finish_stream() {
@@ -62,7 +68,7 @@ FfmpegPointer<AVFrame> VideoFilterStage::render_picture(const Presentation& pres
   if (is_accepted) {
     filter_picture(*last_result_, presentation.unit.timestamp);
   } else {
-    fill_black(*last_result_);
+    draw_slate(*last_result_);
   }
   return share_frame(*last_result_);
 }
@@ -76,13 +82,19 @@ void VideoFilterStage::write_picture(const Presentation& presentation) {
     for (const PictureHistory::Sample& sample : history_.take_samples())
       filter_picture(*converter_.convert_picture(*sample.picture), sample.timestamp);
   }
-  const bool is_accepted = accept_picture(presentation) && !lacks_history;
+  const bool is_shed =
+      shedder_.should_shed(unit.timestamp, FrameShedder::Clock::now()) && last_keyframe_time_;
+  const bool is_accepted = accept_picture(presentation) && !lacks_history && !is_shed;
+  const bool is_keyframe = unit.has_flag(unit_flags::keyframe) || !last_keyframe_time_ ||
+                           unit.timestamp - *last_keyframe_time_ > max_keyframe_interval;
+  if (is_shed && !is_keyframe && presentation.captions.empty()) {
+    wait_for_encoder();
+    return write_result_(Bytes::copy_from(encoder_.build_repeat_frame()), unit_flags::repeated);
+  }
   auto picture = render_picture(presentation, is_accepted);
   set_side_data(*picture, AV_FRAME_DATA_A53_CC, presentation.captions);
 
   wait_for_encoder();
-  const bool is_keyframe = unit.has_flag(unit_flags::keyframe) || !last_keyframe_time_ ||
-                           unit.timestamp - *last_keyframe_time_ > max_keyframe_interval;
   if (is_keyframe) last_keyframe_time_ = unit.timestamp;
   picture->pts = unit.timestamp.time_since_epoch().count();
   picture->pict_type = is_keyframe ? AV_PICTURE_TYPE_I : AV_PICTURE_TYPE_NONE;

@@ -3,6 +3,7 @@
 #include <future>
 #include <optional>
 
+#include "media/stages/frame_shedder.h"
 #include "media/stages/h264_decoder.h"
 #include "media/stages/picture_converter.h"
 #include "media/stages/picture_history.h"
@@ -17,6 +18,7 @@ namespace tracksplit {
 class VideoFilterStage : public MediaStage {
  public:
   void process_unit(const Unit& unit) override;
+  Duration handle_empty_input() override;
   void handle_idle() override { answer_pending_units(); }
   void finish_stream() override;
 
@@ -28,7 +30,7 @@ class VideoFilterStage : public MediaStage {
   /// Modifies a YUV420P picture in place. Timestamps increase.
   virtual void filter_picture(AVFrame& picture, SourceTime timestamp) = 0;
   /// Called once for each live unit, before its picture is filtered. If it returns false, the unit shows the
-  /// previous result, or black, and is marked as repeated.
+  /// previous result, or a slate, and is marked as repeated.
   virtual bool accept_picture(const Presentation& /*presentation*/) { return true; }
 
  private:
@@ -40,6 +42,7 @@ class VideoFilterStage : public MediaStage {
 
   const ResultWriter write_result_;
   PictureHistory history_;
+  FrameShedder shedder_;
   H264Decoder decoder_;
   PresentationQueue queue_;
   PictureConverter converter_;

@@ -81,7 +81,8 @@ TEST(ExternalStage, SendsTheDocumentedFieldsAndKillsTheProgramWithTheLease) {
   const auto description = nlohmann::json::parse(harness.results[0].payload.as_text());
   EXPECT_EQ(description["start"],
             R"({"version": 1, "channel": "shop", "track": "scripted.es", "language": "es",
-      "source": "audio", "format": "h264_aac", "parameters": {"behavior": "describe"}})"_json);
+      "source": "audio", "format": "h264_aac", "max_latency_ms": 120000,
+      "parameters": {"behavior": "describe"}})"_json);
   EXPECT_EQ(description["timing"], "[-5000000, -7, 20000]"_json);
 
   const pid_t process_id = description["pid"];

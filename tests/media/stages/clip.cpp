@@ -155,8 +155,9 @@ std::vector<Unit> analyse_units(const std::filesystem::path& program_directory, 
   return annotations;
 }
 
-std::vector<Unit> render_units(const std::vector<Unit>& input, const std::vector<Unit>& annotations) {
-  OfferLease offer = make_stage_offer("render", Source::video, {{"max_kbps", 5000}});
+std::vector<Unit> render_units(const std::vector<Unit>& input, const std::vector<Unit>& annotations,
+                               const nlohmann::json& parameters) {
+  OfferLease offer = make_stage_offer("render", Source::video, parameters);
   offer.track.analyser = 1;
   StageHarness harness(STAGE_PROGRAM_DIRECTORY, offer);
   std::vector<Unit> units = input;

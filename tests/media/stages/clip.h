@@ -53,7 +53,8 @@ std::vector<Unit> process_units(const OfferLease& offer, const std::vector<Unit>
 std::vector<Unit> analyse_units(const std::filesystem::path& program_directory, OfferLease offer,
                                 uint8_t lane_count, const std::vector<Unit>& input);
 /// Returns the results of the bundled renderer in a private chain.
-std::vector<Unit> render_units(const std::vector<Unit>& input, const std::vector<Unit>& annotations);
+std::vector<Unit> render_units(const std::vector<Unit>& input, const std::vector<Unit>& annotations,
+                               const nlohmann::json& parameters = {{"max_kbps", 5000}});
 /// Returns the reason for which a lease over `input` fails.
 std::string get_failure_reason(const OfferLease& offer, const std::vector<Unit>& input,
                                const std::filesystem::path& program_directory = STAGE_PROGRAM_DIRECTORY);

@@ -1,8 +1,10 @@
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <opencv2/imgproc.hpp>
 
+#include "media/h264/renditions.h"
 #include "media/stages/clip.h"
 
 namespace tracksplit {
@@ -13,6 +15,7 @@ using testing::HasSubstr;
 /// From Debian's forensics-samples-files: a screen recording with a small backlit webcam picture, and a dog.
 constexpr const char* webcam_clip = "/usr/share/forensics-samples/original-files/movie2/movie-hello.mp4";
 constexpr const char* dog_clip = "/usr/share/forensics-samples/original-files/movie1/VID_20191220_170832.mp4";
+constexpr const char* city_photograph = "/usr/share/forensics-samples/original-files/pic1/IMG_1054.JPG";
 /// The part of the recording with the head, twice the size of the face.
 constexpr const char* head_crop = "crop=120:120:172:112";
 
@@ -34,13 +37,18 @@ std::vector<cv::Mat> decode_images(const ClipDirectory& clips, const std::vector
   return images;
 }
 
+cv::Rect get_feature_box(cv::Point center, int face_size, cv::Size picture_size) {
+  const cv::Point radius(face_size * 2 / 5, face_size * 2 / 5);
+  return cv::Rect(center - radius, center + radius) & cv::Rect({}, picture_size);
+}
+
 /// Returns the share of the facial features in `source` that `result` retains.
 double measure_retained_detail(const cv::Mat& source, const cv::Mat& result, cv::Point center,
                                int face_size) {
   const auto extract_detail = [&](const cv::Mat& image) {
-    const cv::Point radius(face_size * 2 / 5, face_size * 2 / 5);
     cv::Mat detail;
-    cv::resize(image(cv::Rect(center - radius, center + radius)), detail, {20, 20}, 0, 0, cv::INTER_AREA);
+    cv::resize(image(get_feature_box(center, face_size, image.size())), detail, {20, 20}, 0, 0,
+               cv::INTER_AREA);
     cv::Mat edges;
     cv::Laplacian(detail, edges, CV_32F);
     return edges;
@@ -172,6 +180,89 @@ TEST_F(FaceBlur, RunsAsAnAnalyserInLanes) {
   EXPECT_GT(measure_retained_detail(sources.back(), results.back(), {200, 88}, 48), 0.5);
 }
 
+/// Pixels per frame. A negative speed enters at the right.
+class EnteringFace : public FaceBlur, public testing::WithParamInterface<int> {};
+
+TEST_P(EnteringFace, IsCoveredFromItsFirstFrame) {
+  const cv::Size size(640, 360);
+  constexpr int face_size = 100;
+  const int speed = GetParam();
+  const int start_x = speed > 0 ? -2 * face_size : size.width;
+  const int frame_count = 2 * face_size / std::abs(speed) + 6;
+  const std::vector<Unit> input = generate_scene(
+      clips, size, face_size, frame_count, fmt::format("x='{}+{}*(round(30*t)-2)':y=80", start_x, speed));
+  const auto sources = decode_images(clips, input, size);
+  const auto results =
+      decode_images(clips, process_units(make_stage_offer("face_blur", Source::video), input), size);
+  int checked_count = 0;
+  for (int index = 0; index < frame_count; ++index) {
+    const cv::Point center(start_x + speed * (index - 2) + face_size, 80 + face_size);
+    if (get_feature_box(center, face_size, size).width < 8) continue;
+    EXPECT_LT(measure_retained_detail(sources.at(index), results.at(index), center, face_size), 0.25)
+        << index;
+    ++checked_count;
+  }
+  EXPECT_GT(checked_count, 7);
+}
+
+INSTANTIATE_TEST_SUITE_P(Speeds, EnteringFace, testing::Values(5, 8, 24, -8));
+
+TEST_F(FaceBlur, DoesNotCoverWhatAPanReveals) {
+  const cv::Size size(640, 360);
+  const std::vector<Unit> input = clips.generate_units(
+      fmt::format("-i {} -vf scale=1100:-2,loop=-1:1,setpts=N/30/TB,crop=640:360:n*4:100,format=yuv420p -r "
+                  "30 -frames:v 45 "
+                  "-c:v libx264 -preset ultrafast -crf 18",
+                  city_photograph));
+  const auto sources = decode_images(clips, input, size);
+  const auto results = decode_images(
+      clips, process_units(make_stage_offer("face_blur", Source::video, {{"max_kbps", 20'000}}), input),
+      size);
+  for (size_t index = 0; index < input.size(); ++index) {
+    cv::Mat difference;
+    cv::absdiff(sources.at(index), results.at(index), difference);
+    EXPECT_LT(cv::countNonZero(difference > 12), size.area() / 50) << index;
+  }
+}
+
+TEST_F(FaceBlur, ShowsOnlyTheFacesThatTheBlurParameterExempts) {
+  const cv::Size size(320, 96);
+  const std::vector<Unit> input = clips.generate_units(
+      fmt::format("-i {} -an -vf {},scale=96:-1,loop=-1:1,tile=2x1:padding=128,setpts=N/30/TB -r 30 "
+                  "-frames:v 3 -c:v libx264 "
+                  "-crf 18",
+                  webcam_clip, head_crop));
+  const auto annotations =
+      analyse_units(STAGE_PROGRAM_DIRECTORY, make_stage_offer("detect_faces", Source::video), 1, input);
+  const cv::Mat source = decode_images(clips, input, size).back();
+  // The second region overlaps the right face, but does not contain its center.
+  const std::tuple<nlohmann::json, bool, bool> cases[] = {
+      {"all", false, false},
+      {"off", true, true},
+      {R"({"except": {"x": 0.5, "y": 0, "width": 0.5, "height": 1}})"_json, false, true},
+      {R"({"except": {"x": 0, "y": 0, "width": 0.8, "height": 1}})"_json, true, false}};
+  for (const auto& [blur, shows_left, shows_right] : cases) {
+    const nlohmann::json parameters{{"blur", blur}, {"max_kbps", 2000}};
+    for (const auto& units : {process_units(make_stage_offer("face_blur", Source::video, parameters), input),
+                              render_units(input, annotations, parameters)}) {
+      const cv::Mat result = decode_images(clips, units, size).back();
+      EXPECT_NEAR(measure_retained_detail(source, result, {48, 48}, 48), shows_left ? 1 : 0, 0.25) << blur;
+      EXPECT_NEAR(measure_retained_detail(source, result, {272, 48}, 48), shows_right ? 1 : 0, 0.25) << blur;
+    }
+  }
+}
+
+TEST_F(FaceBlur, ShowsASlateWhileItHasNoPictureThatItMayShow) {
+  const cv::Size size(320, 180);
+  OfferLease offer = make_stage_offer("face_blur", Source::video);
+  offer.may_lack_history = true;
+  const cv::Mat_<uint8_t> image =
+      decode_images(clips, process_units(offer, generate_scene(clips, size, 48, 2, "0:40")), size).back();
+  EXPECT_NEAR(cv::norm(image.colRange(0, 140) - image(0, 0), cv::NORM_INF), 0, 2);
+  EXPECT_GT(image(0, 0), 30);
+  EXPECT_GT(image(90, 166), 110);
+}
+
 class Overlay : public FaceBlur {
  protected:
   static constexpr int background_luma = 90;
@@ -204,6 +295,32 @@ TEST_F(Overlay, BlendsAnImageAndWrapsLongText) {
   EXPECT_GT(box.height, 100);
 }
 
+TEST_F(Overlay, DrawsAnUploadedImageWithoutBlur) {
+  for (const char* codec : {"png", "mjpeg"}) {
+    const std::string file = clips.run_ffmpeg(fmt::format(
+        "-f lavfi -i color=lime:s=41x21,format=rgb24 -frames:v 1 -c:v {} -f image2pipe -", codec));
+    const cv::Mat_<uint8_t> image =
+        draw_overlay({{"blur", "off"}, {"overlay_image", "data:image/x;base64," + absl::Base64Escape(file)}});
+    // Green in BT.709. In the matrix of JPEG it would be 145.
+    EXPECT_NEAR(image(46, 1224), 173, 4) << codec;
+  }
+}
+
+TEST_F(Overlay, SendsTheTextsOfTheLanguagesInTheKeyframesOfEveryRendition) {
+  const std::vector<Unit> clip = clips.generate_units("-f lavfi -i color=s=960x540:r=10:d=1 -c:v libx264");
+  const nlohmann::json parameters{{"blur", "off"}, {"overlay_texts", {{"es", "¡Hoy!"}}}};
+  size_t message_count = 0;
+  for (const Unit& unit : process_units(make_stage_offer("face_blur", Source::video, parameters), clip)) {
+    for (const Unit& rendition : h264::split_frame(unit)) {
+      const bool has_message =
+          rendition.payload.as_text().find("tracksplit.texts{\"es\":\"¡Hoy!\"}\n") != std::string_view::npos;
+      EXPECT_EQ(has_message, rendition.has_flag(unit_flags::keyframe));
+      message_count += has_message ? 1 : 0;
+    }
+  }
+  EXPECT_EQ(message_count, 4);
+}
+
 TEST_F(Overlay, RendersAnyScriptAsPlainText) {
   EXPECT_GT(draw_glyphs("39,99 €").cols, draw_glyphs("39,99").cols + 15);
   EXPECT_GT(draw_glyphs("<b>a</b>").cols, 100);
@@ -225,6 +342,15 @@ TEST_F(FaceBlur, FailsInsteadOfPassingPicturesOn) {
   EXPECT_THAT(get_reason({{"preset", "quick"}}), HasSubstr("is not one of ultrafast"));
   EXPECT_THAT(get_reason({{"overlay_image", "/absent"}}), HasSubstr("overlay_image=/absent"));
   EXPECT_THAT(get_reason({{"overlay_image", dog_clip}}), HasSubstr("not a readable PNG"));
+  EXPECT_THAT(get_reason({{"overlay_image", "data:image/png;base64,?"}}),
+              HasSubstr("not a data URL in Base64"));
+  EXPECT_THAT(get_reason({{"overlay_image", "data:image/png;base64,AAAA"}}), HasSubstr("not a readable PNG"));
+  EXPECT_THAT(get_reason({{"overlay_texts", {{"es", 1}}}}), HasSubstr("a string for each language"));
+  EXPECT_THAT(get_reason({{"overlay_texts", {{"es", std::string(1024, 'a')}}}}),
+              HasSubstr("up to 1024 bytes"));
+  for (const char* blur : {R"("none")", "false", "{}", R"({"except": [0, 0, 1, 1]})",
+                           R"({"except": {"x": 0, "y": 0, "width": 640, "height": 1}})"})
+    EXPECT_THAT(get_reason({{"blur", nlohmann::json::parse(blur)}}), HasSubstr("is not \\\"all")) << blur;
   EXPECT_THAT(get_reason({{"overlay_text", std::string(201, 'a')}}), HasSubstr("character_count=201"));
   EXPECT_THAT(get_reason({{"overlay_text", "\U00050000"}}), HasSubstr("no installed font"));
   EXPECT_THAT(get_reason(nlohmann::json::object()), HasSubstr("no picture was decoded"));

@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "media/h264/renditions.h"
 #include "media/stages/clip.h"
 #include "media/stages/picture.h"
 
@@ -278,6 +279,35 @@ TEST(VideoTranscode, DeinterlacesMotionAndKeepsStillDetail) {
             << index;
     }
     EXPECT_GT(get_luma(pictures[index], 260, 91), 180) << index;
+  }
+}
+
+TEST(VideoTranscode, ShedFramesRepeatThePictureInEveryRendition) {
+  const ClipDirectory clips;
+  std::vector<Unit> input = clips.generate_units(
+      "-f lavfi -i color=s=960x540:r=30:d=2,geq=lum=20+3*N:cb=128:cr=128 -c:v libx264 -bf 0 -g 25");
+  // No machine starts the stage within this latency, or keeps up with a frame every 100 us.
+  for (size_t index = 0; index < input.size(); ++index)
+    input[index].timestamp =
+        SourceTime(static_cast<int>(index) * 100us + static_cast<int>(index / 20) * 500ms);
+  OfferLease offer = make_stage_offer("face_blur", Source::video);
+  offer.track.stage.max_latency = 1ms;
+  const std::vector<Unit> output = process_units(offer, input);
+  EXPECT_GT(
+      std::ranges::count_if(output, [](const Unit& unit) { return unit.has_flag(unit_flags::repeated); }),
+      20);
+  for (size_t rendition = 0; rendition < 3; ++rendition) {
+    std::vector<Unit> frames;
+    frames.reserve(output.size());
+    for (const Unit& unit : output) frames.push_back(h264::split_frame(unit).at(rendition));
+    const std::string lumas = clips.convert_video(
+        frames, "-vf setpts=N/TB,scale=2:2,format=yuv420p,extractplanes=y -fps_mode passthrough -f rawvideo");
+    ASSERT_EQ(lumas.size(), 4 * output.size());
+    for (size_t index = 0, shown_index = 0; index < output.size(); ++index) {
+      if (!output[index].has_flag(unit_flags::repeated)) shown_index = index;
+      EXPECT_NEAR(static_cast<uint8_t>(lumas[4 * index]), 20 + 3 * shown_index, 2)
+          << rendition << ' ' << index;
+    }
   }
 }
 

@@ -132,7 +132,7 @@ std::string ChannelHealth::explain_missing_picture() const {
   if (output_.picture_fault == PictureFault::withheld)
     return "the video is withheld while its privacy stage is in fallback";
   if (output_.picture_fault == PictureFault::repeated)
-    return "the video stage repeats an earlier picture or black";
+    return "the video stage repeats an earlier picture or shows its slate";
   if (output_.picture_fault == PictureFault::blank)
     return "the publisher sends black or another single colour";
   if (publisher_ && !publisher_->encoder_problem.empty()) return "the encoder " + publisher_->encoder_problem;

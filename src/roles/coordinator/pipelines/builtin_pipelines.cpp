@@ -1,5 +1,6 @@
 #include "roles/coordinator/pipelines/builtin_pipelines.h"
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include "adapters/stage/media_stage_configs.h"
 #include "adapters/stage/synthetic_work.h"
 
@@ -84,7 +85,9 @@ void set_default_languages(PipelineConfig& pipeline) {
 bool blurs_faces(const PipelineConfig& pipeline) {
   const auto has_kind = [&](std::string_view kind) {
     return std::ranges::any_of(pipeline.stages, [&](const PipelineStage& stage) {
-      return stage.source == Source::video && stage.config.kind == kind;
+      const auto parameters = nlohmann::json::parse(stage.config.parameters, nullptr, false);
+      const bool has_exception = parameters.contains("blur") && parameters["blur"] != "all";
+      return stage.source == Source::video && stage.config.kind == kind && !has_exception;
     });
   };
   // One private stage makes its whole chain private.

@@ -29,7 +29,7 @@ void add_default_original_output(PipelineConfig& pipeline);
 /// For a configured pipeline that lists no `languages`: selects those that its real audio can be in.
 void set_default_languages(PipelineConfig& pipeline);
 
-/// The video stage is the bundled blur, and its fallback is withheld.
+/// The video stage is the bundled blur for all faces, and its fallback is withheld.
 bool blurs_faces(const PipelineConfig& pipeline);
 /// Whether the pipeline `name` lacks the private video stages of `required_name`, or the bundled blur if that
 /// is empty.

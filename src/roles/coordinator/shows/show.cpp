@@ -41,7 +41,9 @@ void validate_blur(const json& blur) {
 void validate_glossary(const json& glossary) {
   const auto is_entry = [](const json& entry) {
     const json term = entry.is_object() ? entry.value("term", json()) : entry;
-    return term.is_string() && !term.get_ref<const std::string&>().empty() && has_only_strings(entry);
+    json texts = entry;
+    if (entry.contains("heard_as") && has_only_strings(entry["heard_as"])) texts.erase("heard_as");
+    return term.is_string() && !term.get_ref<const std::string&>().empty() && has_only_strings(texts);
   };
   require_condition(
       glossary.is_array() && std::all_of(glossary.begin(), glossary.end(), is_entry),

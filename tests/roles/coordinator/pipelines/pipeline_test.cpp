@@ -181,6 +181,10 @@ TEST(PipelineTest, PrivateChainFromDetectorToRendererBlursFaces) {
   EXPECT_FALSE(blurs_faces(pipeline));
   pipeline.stages[1].config.kind = "render";
   EXPECT_TRUE(blurs_faces(pipeline));
+  pipeline.stages[1].config.parameters = R"({"blur":"off"})";
+  EXPECT_FALSE(blurs_faces(pipeline));
+  pipeline.stages[1].config.parameters = R"({"blur":"all"})";
+  EXPECT_TRUE(blurs_faces(pipeline));
   pipeline.stages[0].config.privacy = false;
   EXPECT_FALSE(blurs_faces(pipeline));
 }
