@@ -571,7 +571,7 @@ class PlaybackTest(unittest.TestCase):
         expect_playback("language switch")
 
         wait_for_page("[...video.textTracks].some((track) => track.mode == 'showing' && "
-                      "[...track.activeCues].some((cue) => /welcome|today|three|products/.test(cue.text)))")
+                      "[...track.activeCues].some((cue) => /hoje|três|produtos/.test(cue.text)))")
         if path := os.environ.get("SCREENSHOT_PATH"):
             Path(path).write_bytes(base64.b64decode(browser.call_method("Page.captureScreenshot")["data"]))
 
