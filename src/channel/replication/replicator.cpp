@@ -65,6 +65,13 @@ bool Replicator::can_take_leadership(NodeId peer) const {
   return is_ready_to_lead(peer) && (get_cut_off_mask(peer) & ~environment_.cut_off_mask) == 0;
 }
 
+bool Replicator::can_lead_after_queued_entries(NodeId peer) const {
+  const Follower* follower = find_follower(peer);
+  return follower != nullptr && follower->mode == Mode::streaming && follower->synced_index > LogIndex{} &&
+         follower->can_lead && follower->cut_off_mask == 0 && environment_.is_responsive(peer) &&
+         contains_node(log_.get_membership().voters, peer);
+}
+
 bool Replicator::is_complete(NodeId peer) const {
   return is_caught_up(peer) && find_follower(peer)->is_complete;
 }
@@ -173,7 +180,18 @@ void Replicator::handle_read(const LogRead& read, LogSuffix suffix) {
   follower->awaited_index =
       std::exchange(follower->last_chunk_index, suffix.previous.index + suffix.entries.count);
   if (follower->transfer == Transfer::head) follower->awaited_index = follower->last_chunk_index;
+  environment_.work_budget.record_copied_bytes(suffix.entries.bytes.size());
   send_suffix(*follower, std::move(suffix));
+}
+
+void Replicator::check_sync_delay(Follower& follower) {
+  if (!follower.is_needed || follower.mode != Mode::streaming ||
+      follower.synced_index >= follower.timed_index) {
+    follower.timed_index = follower.next_index - 1;
+    follower.timed_since = environment_.now;
+  } else if (environment_.now - follower.timed_since >= environment_.timing.links.get_retry_delay()) {
+    environment_.effects.awaited_followers.push_back(follower.node);
+  }
 }
 
 void Replicator::handle_tick() {
@@ -183,6 +201,7 @@ void Replicator::handle_tick() {
       }));
   for (Follower& follower : followers_) {
     follower.is_needed = is_needed_for_commit(follower.node);
+    check_sync_delay(follower);
     if (follower.mode != Mode::streaming || !environment_.is_up(follower.node))
       environment_.effects.expects_reads = true;
     if (follower.mode == Mode::catching_up) {

@@ -33,6 +33,8 @@ class Replicator {
   bool is_ready_to_lead(NodeId peer) const;
   /// `peer` is ready to lead, and is cut off from no role that this leader reaches.
   bool can_take_leadership(NodeId peer) const;
+  /// `peer` is sent each entry as it is appended, however many are still on their way.
+  bool can_lead_after_queued_entries(NodeId peer) const;
   CutOffMask get_cut_off_mask(NodeId peer) const { return find_follower(peer)->cut_off_mask; }
   /// `peer` is caught up, may vote, and holds the history.
   bool is_complete(NodeId peer) const;
@@ -67,6 +69,9 @@ class Replicator {
     /// The next chunk is read once this index is synced, and the one after it once last_chunk_index is.
     LogIndex awaited_index{};
     LogIndex last_chunk_index{};
+    /// An entry that had been sent by `timed_since`.
+    LogIndex timed_index{};
+    Instant timed_since;
   };
 
   const Follower* find_follower(NodeId node) const;
@@ -78,6 +83,7 @@ class Replicator {
   bool is_needed_for_commit(NodeId peer) const;
   /// Returns the last entry that a follower may skip.
   LogIndex find_skip_index() const;
+  void check_sync_delay(Follower& follower);
   void continue_catch_up(Follower& follower);
 
   ReplicaEnvironment& environment_;
