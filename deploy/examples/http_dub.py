@@ -31,6 +31,8 @@ class Translation(NamedTuple):
 
 class Request(NamedTuple):
     timestamp_us: int
+    # The times of the source sentence, with which the voice-over starts.
+    times: dict[str, int]
     translation: Future[Translation]
 
 
@@ -57,16 +59,17 @@ def translate_sentence(url: str, text: str, language: str) -> Translation:
     return Translation(text)
 
 
-def encode_answer(timestamp_us: int, translations: list[Translation], replay_from_us: int | None) -> bytes:
+def encode_answer(timestamp_us: int, finished: list[Request], replay_from_us: int | None) -> bytes:
     sentences: list[dict[str, object]] = []
-    for text, sample_rate, samples in translations:
-        sentences.append({"text": text})
+    for request in finished:
+        text, sample_rate, samples = request.translation.result()
+        sentences.append({"text": text, **request.times})
         if samples:
             sample_count = len(samples) // SAMPLE_SIZE
             sentences[-1]["speech"] = {"sample_rate": sample_rate, "sample_count": sample_count}
     answer = {"timestamp_us": timestamp_us, "sentences": sentences, "replay_from_us": replay_from_us}
     line = json.dumps(answer) + "\n"
-    return line.encode() + b"".join(translation.samples for translation in translations)
+    return line.encode() + b"".join(request.translation.result().samples for request in finished)
 
 
 def main() -> None:
@@ -94,13 +97,14 @@ def main() -> None:
                     print(f"a sentence stays untranslated: pending_count={len(pending)}", file=sys.stderr)
                     translation = Future()
                     translation.set_result(Translation(sentence["text"]))
-                pending.append(Request(block["timestamp_us"], translation))
+                times = {key: sentence[key] for key in ("start_us", "end_us")}
+                pending.append(Request(block["timestamp_us"], times, translation))
             # One sentence per answer, so that each has its own replay point.
             is_done = bool(pending) and pending[0].translation.done()
-            translations = [pending.popleft().translation.result()] if is_done else []
+            finished = [pending.popleft()] if is_done else []
             # After a failure, the next lease gets the input again from the oldest unanswered sentence.
             replay_from_us = pending[0].timestamp_us if pending else None
-            answers.write(encode_answer(block["timestamp_us"], translations, replay_from_us))
+            answers.write(encode_answer(block["timestamp_us"], finished, replay_from_us))
             answers.flush()
 
 

@@ -10,6 +10,7 @@ namespace tracksplit {
 
 inline constexpr std::string_view untranslated_stage_kind = "untranslated";
 inline constexpr std::string_view transcribe_stage_kind = "transcribe";
+inline constexpr std::string_view http_speech_stage_kind = "http_speech";
 
 /// A bundled stage that has had no input for this long stops waiting for the units that it looks ahead to.
 inline constexpr Duration media_stage_idle_timeout = 400ms;
@@ -76,8 +77,8 @@ inline bool reads_transcripts(const StageConfig& stage) {
 
 inline bool is_bundled_program(const StageConfig& stage) {
   return reads_transcripts(stage) || stage.kind == transcribe_stage_kind ||
-         stage.kind == get_denoise_config().kind || stage.kind == get_face_blur_config().kind ||
-         stage.kind == "detect_faces" || stage.kind == "render";
+         stage.kind == http_speech_stage_kind || stage.kind == get_denoise_config().kind ||
+         stage.kind == get_face_blur_config().kind || stage.kind == "detect_faces" || stage.kind == "render";
 }
 
 /// For the source language, if a stage that runs per language does not support it.

@@ -130,6 +130,7 @@ std::vector<PipelineConfig> read_pipelines(const ConfigTable& root) {
   }
   add_pipeline(read_synthetic_pipeline(root.get_table("work")));
   add_pipeline(make_media_pipeline());
+  add_pipeline(make_dubbed_pipeline());
   return pipelines;
 }
 

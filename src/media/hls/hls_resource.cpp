@@ -174,10 +174,14 @@ std::optional<HttpResponse> read_resource(const HlsStream& stream, const HlsReso
 }  // namespace
 
 std::optional<HlsResource> HlsResource::parse_request(const HttpRequest& request) {
-  const std::vector<std::string>& path = request.path;
-  if (path.size() == 3 && path[2] == "index.m3u8") return HlsResource{};
+  std::vector<std::string> path = request.path;
+  const bool is_undelayed = path.size() > 3 && path[2] == "undelayed";
+  if (is_undelayed) path.erase(path.begin() + 2);
+  const OutputSelection selection = is_undelayed ? OutputSelection::undelayed : OutputSelection::all;
+  if (path.size() == 3 && path[2] == "index.m3u8") return HlsResource{.selection = selection};
   if (path.size() != 5 || parse_number(path[2]).value_or(0) == 0) return std::nullopt;
   HlsResource resource{.type = Type::media_playlist,
+                       .selection = selection,
                        .incarnation = ChannelId{*parse_number(path[2])},
                        .cluster_tag = request.query.contains("cluster") ? request.query.at("cluster") : "",
                        .rendition_name = path[3]};

@@ -13,6 +13,7 @@ struct HlsResource {
   static std::optional<HlsResource> parse_request(const HttpRequest& request);
 
   Type type = Type::multivariant_playlist;
+  OutputSelection selection = OutputSelection::all;
   /// None for the multivariant playlist.
   ChannelId incarnation = ChannelId::none;
   /// Empty if the URL has none.

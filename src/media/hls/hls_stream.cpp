@@ -24,14 +24,25 @@ bool has_marks(const NamedRendition& named) {
   return std::ranges::any_of(named.rendition.get_segments(), &Rendition::Segment::has_marks);
 }
 
+/// Keeps the outputs with the shortest delay.
+void remove_delayed_outputs(FeedDescription& description) {
+  const std::vector<Duration> delays = std::exchange(description.output_delays, {});
+  for (size_t index = delays.size(); index-- > 0;) {
+    if (delays[index] == std::ranges::min(delays)) continue;
+    std::erase(description.source_caption_outputs, description.languages.at(index));
+    description.languages.erase(description.languages.begin() + static_cast<ptrdiff_t>(index));
+  }
+}
+
 }  // namespace
 
 HlsStream::HlsStream(Connector connect, std::string channel_name, ChangeHandler on_change,
-                     ChannelId incarnation)
+                     ChannelId incarnation, OutputSelection selection)
     : connect_(std::move(connect)),
       channel_name_(std::move(channel_name)),
       on_change_(std::move(on_change)),
-      requested_incarnation_(incarnation) {}
+      requested_incarnation_(incarnation),
+      selection_(selection) {}
 
 void HlsStream::start_packaging() {
   apply_change([this] {
@@ -119,6 +130,7 @@ void HlsStream::handle_probe_message(const WatchAccepted& accepted) {
 
 void HlsStream::handle_probe_message(const FeedDescription& description) {
   description_ = description;
+  if (selection_ == OutputSelection::undelayed) remove_delayed_outputs(description_);
   cluster_tag_ = std::to_string(static_cast<uint32_t>(description.cluster_id));
 }
 
@@ -128,6 +140,8 @@ void HlsStream::handle_probe_message(const Bundle& bundle) {
     return handle_error({ErrorCode::unavailable, "the channel's feed has closed"});
   live_index_ = description_.released_end - 1;
   const MediaSpan span = get_media_span(bundle).value_or(MediaSpan{});
+  // The description has the position of the most delayed output.
+  if (selection_ == OutputSelection::undelayed) live_index_ = std::max(live_index_, bundle.index);
   const bool is_paused = bundle.video.frames.empty() || is_held_picture(bundle.video);
   const Duration duration = backfill_duration + (is_paused ? max_picture_hold : 0s);
   const BundleIndex backfill_count =

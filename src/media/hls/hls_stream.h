@@ -10,6 +10,10 @@
 
 namespace tracksplit {
 
+/// The outputs that an HlsStream packages. A player has one position in all renditions of a stream, so they
+/// run at their longest output delay.
+enum class OutputSelection : uint8_t { all, undelayed };
+
 /// The renditions of one incarnation of a channel. It starts far enough in the past to have every segment
 /// that another edge's playlist lists, so a cache or a player can change edges at any request.
 ///
@@ -25,7 +29,7 @@ class HlsStream {
 
   /// Without `incarnation`, it packages the one that a new viewer gets.
   HlsStream(Connector connect, std::string channel_name, ChangeHandler on_change,
-            ChannelId incarnation = ChannelId::none);
+            ChannelId incarnation = ChannelId::none, OutputSelection selection = OutputSelection::all);
 
   void start_packaging();
   void advance_time(Duration elapsed_time);
@@ -86,6 +90,7 @@ class HlsStream {
   std::string channel_name_;
   ChangeHandler on_change_;
   const ChannelId requested_incarnation_;
+  const OutputSelection selection_;
   ChannelId probed_incarnation_ = ChannelId::none;
   ChannelId incarnation_ = ChannelId::none;
   FeedDescription description_;

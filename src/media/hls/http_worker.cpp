@@ -150,7 +150,7 @@ std::optional<HttpResponse> HttpWorker::read_or_wait(HttpServer::RequestId id,
                                                      const std::string& channel_name, HlsResource resource,
                                                      Duration timeout) {
   const std::shared_ptr<StreamCatalog::Entry> entry =
-      catalog_.get_entry(channel_name, resource.incarnation, loop_.now());
+      catalog_.get_entry({channel_name, resource.selection}, resource.incarnation, loop_.now());
   if (entry == nullptr) {
     return make_text_response(
         503, "this edge has reached max_hls_stream_count=" + std::to_string(options_.max_stream_count));

@@ -18,11 +18,11 @@ StreamCatalog::StreamCatalog(Runtime& runtime, HlsStream::Connector connect, siz
       on_change_(std::move(on_change)),
       expiry_timer_(runtime, expiry_interval, [this] { expire_entries(); }) {}
 
-std::shared_ptr<StreamCatalog::Entry> StreamCatalog::get_entry(const std::string& channel_name,
-                                                               ChannelId incarnation, Instant now) {
+std::shared_ptr<StreamCatalog::Entry> StreamCatalog::get_entry(const Key& key, ChannelId incarnation,
+                                                               Instant now) {
   const std::lock_guard lock(mutex_);
   std::shared_ptr<Entry> entry;
-  for (auto [item, end] = entries_.equal_range(channel_name); item != end; ++item) {
+  for (auto [item, end] = entries_.equal_range(key); item != end; ++item) {
     const Entry& candidate = *item->second;
     if (incarnation == ChannelId::none) {
       if (candidate.is_default) entry = item->second;
@@ -34,7 +34,7 @@ std::shared_ptr<StreamCatalog::Entry> StreamCatalog::get_entry(const std::string
   // Only the edge knows whether a finished stream has a successor.
   if (entry == nullptr ||
       (incarnation == ChannelId::none && entry->is_finished && now - entry->start_time >= restart_interval))
-    entry = add_entry(channel_name, incarnation, now);
+    entry = add_entry(key, incarnation, now);
   if (entry != nullptr) entry->last_request_time = now;
   return entry;
 }
@@ -71,8 +71,8 @@ std::vector<std::string> StreamCatalog::get_other_edges() const {
   return other_edges_;
 }
 
-std::shared_ptr<StreamCatalog::Entry> StreamCatalog::add_entry(const std::string& channel_name,
-                                                               ChannelId incarnation, Instant now) {
+std::shared_ptr<StreamCatalog::Entry> StreamCatalog::add_entry(const Key& key, ChannelId incarnation,
+                                                               Instant now) {
   // Requests for names that are not live must not use up the limit.
   if (entries_.size() >= max_stream_count_) {
     std::erase_if(entries_, [this](const auto& item) {
@@ -88,15 +88,15 @@ std::shared_ptr<StreamCatalog::Entry> StreamCatalog::add_entry(const std::string
   entry->is_default = incarnation == ChannelId::none;
   entry->start_time = now;
   entry->stream = std::make_unique<HlsStream>(
-      connect_, channel_name,
+      connect_, key.first,
       [this, &changed = *entry](const NamedRendition* rendition) {
         changed.incarnation = changed.stream->get_incarnation();
         changed.is_finished = changed.stream->is_finished();
         changed.has_failed = changed.stream->get_error().has_value();
         on_change_(changed, rendition != nullptr ? rendition->name : "");
       },
-      incarnation);
-  entries_.emplace(channel_name, entry);
+      incarnation, key.second);
+  entries_.emplace(key, entry);
   runtime_.post([entry] { entry->stream->start_packaging(); });
   return entry;
 }

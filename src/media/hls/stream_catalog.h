@@ -27,6 +27,8 @@ class StreamCatalog {
     Instant start_time;
     Instant last_request_time;
   };
+  /// With the channel's name.
+  using Key = std::pair<std::string, OutputSelection>;
   /// Runs on the packaging thread. `rendition_name` is empty if the whole stream has changed.
   using ChangeHandler = std::function<void(const Entry&, const std::string& rendition_name)>;
 
@@ -36,7 +38,7 @@ class StreamCatalog {
 
   /// Returns null at max_stream_count. An entry that has not failed or expired stays current while it is
   /// referenced.
-  std::shared_ptr<Entry> get_entry(const std::string& channel_name, ChannelId incarnation, Instant now);
+  std::shared_ptr<Entry> get_entry(const Key& key, ChannelId incarnation, Instant now);
   /// Schedules the removal of the finished streams for whose incarnation `is_retained` returns false.
   void mark_expired_entries(const std::function<bool(ChannelId)>& is_retained);
   void set_access_rules(AccessRules rules);
@@ -46,7 +48,7 @@ class StreamCatalog {
   std::vector<std::string> get_other_edges() const;
 
  private:
-  std::shared_ptr<Entry> add_entry(const std::string& channel_name, ChannelId incarnation, Instant now);
+  std::shared_ptr<Entry> add_entry(const Key& key, ChannelId incarnation, Instant now);
   void expire_entries();
 
   Runtime& runtime_;
@@ -55,7 +57,7 @@ class StreamCatalog {
   const ChangeHandler on_change_;
   mutable std::mutex mutex_;
   /// By channel name, oldest entry first.
-  std::multimap<std::string, std::shared_ptr<Entry>> entries_;
+  std::multimap<Key, std::shared_ptr<Entry>> entries_;
   std::shared_ptr<const AccessRules> rules_;
   std::vector<std::string> other_edges_;
   PeriodicTimer expiry_timer_;

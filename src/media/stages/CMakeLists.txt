@@ -12,9 +12,9 @@ find_program(FLATC_PROGRAM flatc REQUIRED)
 add_library(tracksplit_stages STATIC
   aac_codec.cpp audio_block.cpp audio_model.cpp data_element.cpp ffmpeg.cpp hum_filter.cpp model_process.cpp
   noise_estimator.cpp noise_suppressor.cpp sentence.cpp sentence_stream.cpp stage_main.cpp stage_parameters.cpp
-  replay_tracker.cpp transcript.cpp voice_over.cpp)
+  replay_tracker.cpp speech_aligner.cpp transcript.cpp voice_over.cpp)
 target_link_libraries(tracksplit_stages PUBLIC
-  tracksplit_aac tracksplit_net nlohmann_json::nlohmann_json PkgConfig::stage_ffmpeg)
+  tracksplit_aac tracksplit_net nlohmann_json::nlohmann_json PkgConfig::stage_ffmpeg PRIVATE sonic)
 
 add_library(tracksplit_video_coding STATIC
   analyser_stage.cpp annotation.cpp frame_shedder.cpp h264_decoder.cpp h264_encoder.cpp picture.cpp
@@ -75,6 +75,9 @@ target_link_libraries(tracksplit-stage-detect_faces PRIVATE tracksplit_face_trac
 
 add_stage_program(face_blur)
 target_link_libraries(tracksplit-stage-face_blur PRIVATE tracksplit_face_tracker tracksplit_video_effects)
+
+add_stage_program(http_speech http_service.cpp utterance_detector.cpp)
+target_link_libraries(tracksplit-stage-http_speech PRIVATE tracksplit_translation CURL::libcurl)
 
 add_stage_program(render)
 target_link_libraries(tracksplit-stage-render PRIVATE tracksplit_video_effects)

@@ -8,12 +8,18 @@
 #include "media/stages/aac_codec.h"
 #include "media/stages/replay_tracker.h"
 #include "media/stages/sentence_stream.h"
+#include "media/stages/speech_aligner.h"
 #include "media/stages/voice_over.h"
 
 namespace tracksplit {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+
+/// The part of a sentence stage's latency that is left for encoding the audio that it has held.
+constexpr Duration hold_margin = 500ms;
+/// A longer pause of the input is not an earlier stage's wait for its service.
+constexpr Duration max_aligned_idle_timeout = 5s;
 
 /// Passes sentences from the input packets through a model to the result packets.
 class ModelDriver {
@@ -41,6 +47,7 @@ class ModelDriver {
     writer_.discard_sentences();
     model_->handle_restart(timestamp);
   }
+  const std::vector<Sentence>& get_input_sentences() const { return input_sentences_; }
   /// Of the latest unit.
   SourceTime get_timestamp() const { return timestamp_; }
 
@@ -112,14 +119,16 @@ class AnnotatingStage final : public MediaStage {
 
 /// Encodes the samples and the speech of a model. The result of a unit decodes to the same span of time as
 /// the unit, so results splice with raw packets and with those of another lease. It looks two packets ahead,
-/// plus the model's delay. Of HE-AAC the model gets the core, and the upper band stays as it is or is
-/// dropped.
+/// plus the model's delay, and in a sentence stage as far as it takes to align the speech. Of HE-AAC the
+/// model gets the core, and the upper band stays as it is or is dropped.
 class FilteringStage final : public MediaStage {
  public:
-  FilteringStage(ModelDriver driver, StageParameters& parameters, Clock::time_point replay_deadline)
+  FilteringStage(ModelDriver driver, StageStart& start, Clock::time_point replay_deadline)
       : driver_(std::move(driver)),
         replay_deadline_(replay_deadline),
-        kbps_per_channel_(parameters.take_integer("kbps_per_channel", 64, 8, 256)) {}
+        kbps_per_channel_(start.parameters.take_integer("kbps_per_channel", 64, 8, 256)),
+        aligner_(start.has_sentences ? start.max_latency - hold_margin : 0us),
+        voice_over_(aligner_.is_enabled()) {}
 
   void process_unit(const Unit& unit) override {
     separate_at_gap(unit);
@@ -136,8 +145,15 @@ class FilteringStage final : public MediaStage {
           AacEncoder::priming_packet_count + driver_.get_model().get_traits().delay_block_count,
           PacketUse::discard);
     }
-    encode_block(std::move(block),
-                 unit.has_flag(unit_flags::decode_only) ? PacketUse::discard : PacketUse::result);
+    run_model(std::move(block), !unit.has_flag(unit_flags::decode_only));
+    // While one sentence lasts no other can start, so nothing is gained by holding its audio.
+    while (aligner_.has_block() &&
+           (aligner_.is_block_due() || !sentences_.empty() || is_sentence_open_ || voice_over_.is_busy()))
+      encode_held_block();
+  }
+
+  Duration handle_empty_input() override {
+    return std::clamp(aligner_.get_remaining_hold(), media_stage_idle_timeout, max_aligned_idle_timeout);
   }
 
   void handle_idle() override { write_outstanding_results(); }
@@ -145,6 +161,7 @@ class FilteringStage final : public MediaStage {
   void handle_restart(SourceTime timestamp) override {
     write_outstanding_results();
     voice_over_.discard_speech();
+    aligner_.discard_inputs();
     decoder_.discard_overlap();
     driver_.handle_restart(timestamp);
   }
@@ -175,12 +192,28 @@ class FilteringStage final : public MediaStage {
       std::this_thread::sleep_until(std::min(Clock::now() + unit.get_duration(), replay_deadline_));
   }
 
-  void encode_block(AudioBlock block, PacketUse use) {
-    packet_uses_.push_back(use);
-    std::vector<Sentence> sentences = driver_.process_block(block);
+  void run_model(AudioBlock block, bool has_result) {
+    const SourceTime timestamp = driver_.get_timestamp();
+    aligner_.observe_inputs(driver_.get_input_sentences(), timestamp);
+    for (Sentence& sentence : driver_.process_block(block)) {
+      // A time in the future would keep the voice-over waiting.
+      if (aligner_.is_enabled()) {
+        sentence.start = std::min(sentence.start, timestamp);
+        sentence.end = std::min(sentence.end, timestamp);
+      }
+      sentences_.push_back(std::move(sentence));
+    }
+    aligner_.add_block({std::move(block), timestamp, has_result, Clock::now()},
+                       driver_.get_model().get_replay_time());
+  }
+
+  void encode_held_block() {
+    auto [block, timestamp, has_result, arrival_time] = aligner_.take_block();
+    packet_uses_.push_back(has_result ? PacketUse::result : PacketUse::discard);
+    std::vector<Sentence> sentences = std::exchange(sentences_, {});
     // Speech in a replay would be discarded, and consecutive sentences are decided separately.
-    const bool may_start = !driver_.has_replay_count() || (use == PacketUse::result && !is_sentence_open_);
-    voice_over_.mix_speech(block, driver_.get_timestamp(), sentences, may_start);
+    const bool may_start = !driver_.has_replay_count() || (has_result && !is_sentence_open_);
+    voice_over_.mix_speech(block, timestamp, sentences, may_start);
     driver_.add_sentences(sentences);
     encoder_->encode_block(block, [this](std::span<const uint8_t> packet) {
       if (packet_uses_.front() == PacketUse::result) {
@@ -198,8 +231,11 @@ class FilteringStage final : public MediaStage {
 
   /// Substitutes silence for the packets that the outstanding results look ahead to.
   void write_outstanding_results() {
-    while (std::ranges::count(packet_uses_, PacketUse::result) > 0)
-      encode_block(encoder_->make_silent_block(), PacketUse::discard);
+    while (aligner_.has_block()) encode_held_block();
+    while (std::ranges::count(packet_uses_, PacketUse::result) > 0) {
+      run_model(encoder_->make_silent_block(), false);
+      encode_held_block();
+    }
   }
 
   ModelDriver driver_;
@@ -207,7 +243,10 @@ class FilteringStage final : public MediaStage {
   const int kbps_per_channel_;
   BandSplitter splitter_;
   AacDecoder decoder_;
+  SpeechAligner aligner_;
   VoiceOver voice_over_;
+  /// Of the model, for the next block that is encoded.
+  std::vector<Sentence> sentences_;
   std::optional<AacEncoder> encoder_;
   std::optional<SourceTime> input_end_;
   bool is_sentence_open_ = false;
@@ -226,7 +265,7 @@ int run_audio_model(const AudioModelFactory& create_model) {
         ModelDriver driver(create_model(start), start, std::move(write_result));
         if (!driver.get_model().get_traits().changes_audio)
           return std::make_unique<AnnotatingStage>(std::move(driver));
-        return std::make_unique<FilteringStage>(std::move(driver), start.parameters, replay_deadline);
+        return std::make_unique<FilteringStage>(std::move(driver), start, replay_deadline);
       });
 }
 

@@ -44,9 +44,14 @@ struct Sentence : TimedText {
   Speech speech;
   /// The input from this time on produces the sentence again. It is not passed on.
   SourceTime replay_time = no_replay;
+  /// It should have had speech, so its audio is marked as untranslated. It is not passed on.
+  bool is_untranslated = false;
 
   bool operator==(const Sentence&) const = default;
 };
+
+/// The text of a sentence that stands for audio that has not been recognized.
+inline constexpr const char* omission_mark = "[...]";
 
 inline constexpr size_t max_sentence_text_size = 2048;
 inline constexpr size_t max_sentence_word_count = 256;

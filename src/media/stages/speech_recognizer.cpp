@@ -22,9 +22,6 @@ constexpr Duration speech_detection_time = 400ms;
 /// A longer gap in the timestamps is a pause in the speech.
 constexpr Duration max_utterance_gap = 1s;
 
-/// The sentence that stands for discarded audio.
-constexpr const char* omission_mark = "[...]";
-
 using Decoder = std::unique_ptr<ps_decoder_t, decltype(&ps_free)>;
 
 Decoder load_decoder(const std::string& model_directory) {

@@ -302,6 +302,35 @@ TEST_P(DelayedOutputTest, PlaylistsContinueAfterTheEndOfTheEarlyOutput) {
   }
 }
 
+TEST_P(DelayedOutputTest, UndelayedStreamHasOnlyTheOriginalAndDoesNotWaitForTheDub) {
+  append_bundles(20s, 1);
+  const BundleIndex last_keyframe_index = std::exchange(join_index, 0);
+  const HlsStream& full = start_stream();
+  simulation.run_for(1s);
+  join_index = last_keyframe_index;
+  HlsStream& undelayed =
+      streams.emplace_back([this] { return host.connect("edge:1"); }, "news", [](const NamedRendition*) {},
+                           ChannelId::none, OutputSelection::undelayed);
+  undelayed.start_packaging();
+  simulation.run_for(1s);
+  const auto get_lag = [this](const HlsStream& stream, const char* name) {
+    return to_media_time(SourceTime(next_time)) -
+           stream.find_rendition(name)->rendition.get_segments().back().parts.back().span.end;
+  };
+  for (const char* name : {"video", "audio-original"}) {
+    EXPECT_GT(get_lag(full, name), 11s);
+    EXPECT_LT(get_lag(undelayed, name), 500ms);
+  }
+  EXPECT_EQ(undelayed.find_rendition("audio-es"), nullptr);
+  for (const char* path : {"index.m3u8", "7/video/playlist.m3u8"}) {
+    HttpRequest request;
+    request.set_target(std::string("/live/news/undelayed/") + path);
+    const HlsResource resource = HlsResource::parse_request(request).value();
+    EXPECT_EQ(resource.selection, OutputSelection::undelayed);
+    EXPECT_EQ(get_hls_response(undelayed, resource).value().status, 200);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(HasSuccessor, DelayedOutputTest, testing::Bool());
 
 // video.js depends on both.

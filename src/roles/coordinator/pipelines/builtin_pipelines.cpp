@@ -53,6 +53,17 @@ PipelineConfig make_media_pipeline() {
   return pipeline;
 }
 
+PipelineConfig make_dubbed_pipeline() {
+  PipelineConfig pipeline = make_media_pipeline();
+  pipeline.name = "dubbed";
+  StageConfig& translator =
+      std::ranges::find(pipeline.stages, pipeline.audio_output, &PipelineStage::name)->config;
+  // The recognizer ends an utterance after 8 s.
+  translator.max_latency = 10s;
+  translator.max_replay_time = 1s;
+  return pipeline;
+}
+
 void add_default_original_output(PipelineConfig& pipeline) {
   const PipelineStage* translator = find_stage(pipeline, pipeline.audio_output);
   if (translator == nullptr || translator->config.kind != get_translate_config().kind ||

@@ -21,6 +21,8 @@ PipelineConfig make_synthetic_pipeline();
 std::vector<std::string> list_bundled_languages();
 /// The bundled stages for H.264 and AAC, named "media", as docs/integrating/stages.md shows them.
 PipelineConfig make_media_pipeline();
+/// The same, named "dubbed", with translations that are delayed so that each starts with its sentence.
+PipelineConfig make_dubbed_pipeline();
 
 /// If the bundled translator gives `pipeline` its audio, offers the English audio that it reads as the
 /// original, unless that is the input of a private stage.

@@ -29,7 +29,8 @@ bool has_sentence_input(const PipelineConfig& pipeline, const PipelineStage& sta
   const PipelineStage* input = find_stage(pipeline, stage.input);
   if (input == nullptr) return false;
   const std::string& kind = input->config.kind;
-  return kind == transcribe_stage_kind || kind == get_translate_config().kind ||
+  return kind == transcribe_stage_kind || kind == http_speech_stage_kind ||
+         kind == get_translate_config().kind ||
          !(is_bundled_program(input->config) || kind == untranslated_stage_kind ||
            kind == synthetic_stage_kind);
 }

@@ -42,8 +42,10 @@ void validate_stages(const PipelineConfig& pipeline) {
         stage.source == Source::video ||
             (stage.cpu_per_megapixel == 0us && stage.max_megapixels_per_second == 0),
         "audio stage \"{}\" can have neither cpu_per_megapixel_us nor max_megapixels_per_second", stage.name);
+    const bool reads_sentences = reads_transcripts(stage.config) ||
+                                 (stage.config.kind == http_speech_stage_kind && stage.is_per_language);
     require_condition(
-        !reads_transcripts(stage.config) || has_sentence_input(pipeline, stage),
+        !reads_sentences || has_sentence_input(pipeline, stage),
         "stage \"{}\" of kind \"{}\" needs an input of kind \"{}\", or a model that writes sentences",
         stage.name, stage.config.kind, transcribe_stage_kind);
     require_condition(stage.config.min_lane_count == 1 || is_analyser(pipeline, stage) ||

@@ -59,7 +59,7 @@ void set_stage_parameters(const ClusterState& state, const Show& show, ChannelCo
 
 const char* find_parameter_field(std::string_view kind) {
   if (kind == get_face_blur_config().kind || kind == "render") return "blur";
-  return kind == get_translate_config().kind ? "glossary" : nullptr;
+  return kind == get_translate_config().kind || kind == http_speech_stage_kind ? "glossary" : nullptr;
 }
 
 ChannelRequest apply_show_settings(const ClusterState& state, ChannelRequest request) {
