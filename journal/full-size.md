@@ -9,6 +9,7 @@
 3. Is every acknowledged unit on two disks at that size?
 4. Do 100,000 browsers join one channel within 5 s, and survive the loss of an edge?
 5. What does the loss of a zone cost now?
+6. Do forced takeovers stay rare when a zone's loss congests the network, or do they feed the congestion? What do the recovery rules gain beside them?
 
 ## Method
 
