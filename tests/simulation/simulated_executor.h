@@ -19,6 +19,10 @@ class SimulatedExecutor final : public WorkExecutor {
   float measure_utilization() override;
   /// Tasks that start from now on compute and wait `factor` times as long.
   void set_slowdown(double factor) { slowdown_ = factor; }
+  /// Lets a core start its next task between two iterations of the event loop, as a work thread does. Without
+  /// it, a host that batches its iterations runs only 2,000 tasks of a backlog per core and second. It is off
+  /// in seeds and scripted runs, whose limits were set without it; see journal/input-replay.md.
+  void enable_work_threads() { has_work_threads_ = true; }
 
  private:
   struct Core {
@@ -32,6 +36,9 @@ class SimulatedExecutor final : public WorkExecutor {
   Runtime& runtime_;
   double cost_factor_;
   double slowdown_ = 1;
+  bool has_work_threads_ = false;
+  /// Tasks were waiting for a core at the end of the previous run_due_tasks.
+  bool was_backlogged_ = false;
   std::vector<Core> cores_;
   RunQueue run_queue_;
   DelayQueue delay_queue_;

@@ -162,6 +162,7 @@ std::unique_ptr<Service> SimulatedCluster::create_service(SimulatedNode& node, S
       const std::vector<double>& factors = options_.processor_cost_factors;
       process.executor.emplace(host, options_.processor_core_count,
                                factors[to_integer(node.data.id) / 2 % factors.size()]);
+      if (options_.has_work_threads) process.executor->enable_work_threads();
       return std::make_unique<Processor>(
           host, *process.directory, *process.executor,
           ProcessorOptions{.node = options,

@@ -34,7 +34,8 @@ SimulatedClusterOptions make_cluster_options(const bench::Scenario& scenario, ui
       .policy = config.policy,
       .duplicates = config.duplicates,
       .edge = config.edge,
-      .cpu_cost_scale = scale};
+      .cpu_cost_scale = scale,
+      .has_work_threads = true};
   for (auto& [role, count] : options.node_counts) count = spec.get_node_count(role);
   if (spec.has_tls) options.host.handshake_time = tls_handshake_time;
   if (spec.merger_disk_size != 0) options.disk.capacity = spec.merger_disk_size;
