@@ -25,6 +25,14 @@ All figures are single runs on a shared guest of 32 cores with 0 to 31% idle tim
 | Also coalescing at the first resumptions, and encryption without copies | 3,340 | 1,064; 1,117 beside a real browser, which froze for 333 |
 | The same with 36% steal | 1,612 | 2,994 |
 
+On an idle machine of 32 cores, in three alternating runs each:
+
+| | 60ab4fd | 4b9bdd9f |
+| --- | --- | --- |
+| `edge_saturation`: violations | 3,741; 13,794; 15,243 | None |
+| Its longest gap, ms | 4,104; 11,570; 9,487 | 161; 170; 174 |
+| `edge_loss_tls`: longest gap, ms | 18,001; 18,026; 18,025 | 1,618; 782; 1,849 |
+
 ## What was found
 
 - **A saturated edge had two stable states.** With 5,342 viewers it used half of its core until one long iteration, and all of it ever after. Writes of
@@ -38,5 +46,7 @@ All figures are single runs on a shared guest of 32 cores with 0 to 31% idle tim
 
 `edge_loss_tls` misses its 1,000 ms on that machine. Each survivor needs 560 handshakes, which is 0.45 s of CPU time, while its writes take 55% of the core. Holding
 writes for longer than 70 ms would free more, but the viewers would take the silence for a failure.
+
+Four more runs had gaps of 939 to 1,049 ms, and no refusal. In a profile of the surge, handshakes got a third of each survivor's core, and over half of that was OpenSSL's libcrypto.
 
 Network bandwidth and HLS viewers are not part of the prediction, and an edge that loses CPU time after admission sheds nobody.

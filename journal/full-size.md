@@ -355,6 +355,151 @@ Each load machine received 54,000 small frames a second in the first row, which 
 run to take that out, and is no pass either. There, one load machine with 1.6 of its 4 cores stolen was in the worst hop of 21 of the 22 slowest sampled frames, and 90% of the generators had no gap over
 664 ms, the edge's failure included. The other channels share those load machines, so neither run shows that they are unaffected. The next attempt needs the crowd on machines of its own.
 
+## Third run: the first version of the one log, `peak_replacement`
+
+With [forced takeovers](one-log.md) instead of successors, and before the later recovery rules. Another set of machines, and the same faults. **143 stalls and 5 needless suspensions,** the latter all at one merger
+while the channels were still starting. The p50, p99 and p99.9 are 2.0, 1.4 and 1.2 times those of five hops, and level with those of eight.
+
+| Delay, ms | p50 / p99 / p99.9 | Longest |
+| --- | --- | --- |
+| Tracksplit, beyond the stages' work | 28 / 223 / 640 | Gap 4,092 |
+| The limit: 5 bare hops | 14 / 155 / 520 | 1,889 |
+| The limit: 8 bare hops | 26 / 235 / 780 | 3,957 |
+
+| Figure | Value |
+| --- | --- |
+| `violation_count` | 148 |
+| `acked_unit_count` | 19,201,113 |
+| `admitted_channel_count` | 2,000 |
+| `refused_channel_count` | 0 |
+| `suspended_channel_count` | 5 |
+| `ended_channel_count` | 0 |
+| `peak_viewer_count` | 12,000 |
+| `viewer_refusal_count` | 0 |
+| `viewer_disconnect_count` | 1 |
+| `fallback_ratio` | 2.43418182e-05 |
+| `worst_channel_added_delay_p99_ms` | 5,017.6 |
+| `admission_max_ms` | 2,719.94 |
+| `join_p99_ms` | 896 |
+| `channels_per_core` | 25.4667481 |
+| `peer_mbit_s` | 54,291.523 |
+| `cross_zone_mbit_s` | 36,538.194 |
+| `false_alarm_count` | 12,039 |
+| `hedge_count` | 2,113 |
+| `cancelled_hedge_count` | 1,117 |
+| `leadership_count` | 474 |
+| `planned_move_count` | 4,998 |
+
+| Phase | Half / 90% / last |
+| --- | --- |
+| Registration of 597 nodes after their start, s | 1.8 / 1.8 / 1.8 |
+| Each load generator's p99.9, ms | 486 / 632 / 3,809 |
+| Each load generator's longest gap, ms | 545 / 952 / 4,092 |
+
+| Hop of a frame, ms | p50 / p90 / p99 | Mean in the slowest 1% | Their worst hop: with a paused machine; otherwise |
+| --- | --- | --- | --- |
+| Load generator | 0.1 / 0.6 / 5.2 | 4.3 | 0; 0 |
+| Publisher to ingest | 2.3 / 7.0 / 22.7 | 21.4 | 2; 9 |
+| Ingest to leader | 2.4 / 7.5 / 28.3 | 27.8 | 0; 28 |
+| Leader to processor | 2.0 / 6.8 / 30.4 | 41.8 | 1; 59 |
+| Video stage, with its work | 158.7 / 164.7 / 166.6 | 163.2 | 0; 5 |
+| Processor to leader | 2.6 / 10.3 / 49.2 | 55.0 | 1; 69 |
+| Waiting for audio, with its work | 0.0 / 0.0 / 0.1 | 5.0 | 0; 7 |
+| Commit: to a follower's disk and back | 7.9 / 15.2 / 45.6 | 52.8 | 1; 69 |
+| Leader to edge, with relays | 2.0 / 8.3 / 36.8 | 45.0 | 0; 32 |
+| Edge to viewer | 1.6 / 7.3 / 47.3 | 163.6 | 7; 123 |
+
+| Role | Processes | Cores | Main thread, % (half / 90% / largest): computing | In the kernel, mostly sending | Waiting for a core | Waiting for input | Disk writes, Gbit/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| audio | 122 | 13.6 | 8 / 9 / 11 | 3 / 6 / 8 | 4 / 8 / 12 | 85 / 89 / 91 | 0.0 |
+| coordinator | 3 | 0.5 | 13 / 14 / 14 | 7 / 7 / 7 | 6 / 7 / 7 | 75 / 84 / 84 | 0.0 |
+| edge | 103 | 13.8 | 6 / 8 / 10 | 7 / 9 / 11 | 4 / 8 / 14 | 83 / 87 / 93 | 0.0 |
+| ingest | 58 | 8.9 | 8 / 10 / 14 | 8 / 10 / 11 | 4 / 9 / 12 | 80 / 89 / 94 | 0.0 |
+| merger | 240 | 50.7 | 10 / 12 / 17 | 7 / 9 / 11 | 4 / 9 / 15 | 79 / 84 / 88 | 35.7 |
+| shard | 112 | 22.8 | 0 / 0 / 4 | 0 / 0 / 2 | 0 / 0 / 7 | 100 / 100 / 100 | 0.0 |
+| video | 58 | 10.7 | 14 / 15 / 16 | 5 / 6 / 8 | 4 / 9 / 15 | 78 / 81 / 84 | 0.0 |
+
+| Machines (half / 90% / largest) | Busy cores | Of those, in none of these processes | Waiting for the disk | Stolen cores | Longest pause, ms | TCP segments sent a second | Connections opened a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| With nodes: 200 | 1.94 / 2.28 / 2.61 | 1.46 / 1.71 / 1.92 | 0.17 / 0.30 / 0.37 | 0.62 / 1.53 / 3.91 | 0 / 48 / 143 | 87,725 / 121,473 / 176,707 | 1 / 7 / 16 |
+| Load: 56 | 1.46 / 1.62 / 2.08 | 1.06 / 1.20 / 1.44 | 0.00 / 0.00 / 0.00 | 0.35 / 0.72 / 1.48 | 25 / 69 / 105 | 42,921 / 43,814 / 48,950 | 2 / 4 / 129 |
+
+Half of the load generators had no gap over 545 ms. The last ones were last for the same reason as before: two load machines and three machines with over a quarter of their time stolen or the most traffic.
+
+## Third run: the same commit, `peak_zone_loss`
+
+**14,062 violations:** 3,590 stalls, 306 needless suspensions, 68 tracks that stayed raw, and 10,098 units that the checker reported as skipped after a takeover. No broadcast ended, and the audit found all 13,541,562
+acknowledged units on two disks.
+
+| Delay, ms | p50 / p99 / p99.9 | Longest |
+| --- | --- | --- |
+| Tracksplit, beyond the stages' work | 59 / 1,290 / 4,137 | Gap 12,342 |
+| The limit: 5 bare hops | 29 / 780 / 2,566 | 5,925 |
+| The limit: 8 bare hops | 59 / 1,082 / 2,654 | 4,130 |
+
+| Figure | Value |
+| --- | --- |
+| `violation_count` | 14,062 |
+| `acked_unit_count` | 13,541,562 |
+| `admitted_channel_count` | 2,000 |
+| `refused_channel_count` | 0 |
+| `suspended_channel_count` | 243 |
+| `ended_channel_count` | 0 |
+| `peak_viewer_count` | 12,000 |
+| `viewer_refusal_count` | 0 |
+| `viewer_disconnect_count` | 64 |
+| `fallback_ratio` | 0.00119322825 |
+| `worst_channel_added_delay_p99_ms` | 10,076.16 |
+| `admission_max_ms` | 2,006.21 |
+| `join_p99_ms` | 506.88 |
+| `channels_per_core` | 21.5102044 |
+| `peer_mbit_s` | 57,981.223 |
+| `cross_zone_mbit_s` | 37,329.729 |
+| `false_alarm_count` | 17,286 |
+| `hedge_count` | 14,406 |
+| `cancelled_hedge_count` | 2,809 |
+| `leadership_count` | 1,610 |
+| `planned_move_count` | 5,070 |
+
+| Hop of a frame, ms | p50 / p90 / p99 | Mean in the slowest 1% | Their worst hop: with a paused machine; otherwise |
+| --- | --- | --- | --- |
+| Load generator | 0.1 / 0.7 / 6.6 | 0.5 | 0; 0 |
+| Publisher to ingest | 3.1 / 10.4 / 39.7 | 45.0 | 0; 8 |
+| Ingest to leader | 3.8 / 16.5 / 128.8 | 234.1 | 0; 30 |
+| Leader to processor | 4.0 / 25.2 / 260.3 | 308.9 | 0; 16 |
+| Video stage, with its work | 159.0 / 165.1 / 173.2 | 183.3 | 0; 0 |
+| Processor to leader | 5.3 / 39.5 / 265.0 | -9.6 | 0; 9 |
+| Waiting for audio, with its work | 0.0 / 0.0 / 27.7 | 13.4 | 0; 1 |
+| Commit: to a follower's disk and back | 12.3 / 47.2 / 428.3 | 1046.5 | 0; 113 |
+| Leader to edge, with relays | 5.0 / 41.7 / 347.3 | 403.1 | 0; 44 |
+| Edge to viewer | 2.9 / 29.4 / 266.1 | 311.9 | 0; 32 |
+
+| From, s | Frames a second | Median over generators and 100 ms: p50 | p99 | Longest, ms | 5 bare hops: p50 / p99 / longest |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 16,723 | 20 | 34 | 441 | 9 / 73 / 336 |
+| 5 | 82,459 | 26 | 72 | 616 | 11 / 106 / 332 |
+| 10 | 141,209 | 29 | 102 | 675 | 14 / 116 / 712 |
+| 15 | 201,085 | 34 | 140 | 1,056 | 16 / 125 / 492 |
+| 20 | 258,121 | 35 | 162 | 983 | 18 / 191 / 935 |
+| 25 | 348,692 | 40 | 202 | 2,033 | 21 / 173 / 478 |
+| 30 | 360,230 | 37 | 188 | 2,575 | 20 / 195 / 605 |
+| 35 | 359,908 | 34 | 196 | 1,304 | 20 / 210 / 758 |
+| 40 | 359,338 | 33 | 265 | 1,009 | 19 / 309 / 912 |
+| 45 | 360,083 | 33 | 242 | 3,624 | 19 / 519 / 1,380 |
+| 50 | 360,473 | 29 | 285 | 2,097 | 16 / 403 / 694 |
+| 55 | 354,745 | 73 | 712 | 3,867 | 29 / 485 / 1,242 |
+| 60 | 357,388 | 68 | 589 | 6,080 | 31 / 534 / 1,463 |
+| 65 | 357,624 | 62 | 463 | 3,799 | 25 / 469 / 1,101 |
+| 70 | 360,785 | 67 | 589 | 7,413 | 25 / 519 / 1,201 |
+| 75 | 354,033 | 59 | 530 | 4,962 | 26 / 420 / 1,008 |
+| 80 | 347,461 | 93 | 625 | 5,096 | 51 / 741 / 1,817 |
+| 85 | 350,626 | 191 | 1,413 | 7,537 | 90 / 2,654 / 5,925 |
+| 90 | 367,803 | 141 | 1,577 | 12,629 | 77 / 1,474 / 4,344 |
+| 95 | 23,887 | 435 | 1,165 | 10,865 | 50 / 651 / 706 |
+
+**Takeovers fed the congestion.** Every channel kept two running replicas, yet the coordinator's log, which is rate limited, has 111 takeovers for a slow majority and 30 for a silent one, and 64 cuts. Each copied a log's head over the
+links whose queues had caused it. In the run with replacement, the paused coordinator woke and planned 45 more from its stale probes. No simulator profile had shown either.
+
 ## What stands in the way
 
 The network of each machine, not its cores. 5.1 Gbit/s of sources become 55 between nodes, and every hop has a p99 of 37 to 134 ms, of which a frame takes eight. The
