@@ -4,8 +4,8 @@
 
 #include "base/core/lifetime.h"
 #include "client/lag_estimator.h"
+#include "client/loss_filter.h"
 #include "client/reconnecting_connection.h"
-#include "protocol/client/lost_ranges.h"
 
 namespace tracksplit {
 namespace {
@@ -71,7 +71,7 @@ class Viewer::Impl {
     if (bundle.index != next_index_) {
       return reject_server(fmt::format("received bundle index={}, expected {}", bundle.index, next_index_));
     }
-    const UnitsLost loss = take_loss();
+    UnitsLost loss = std::exchange(next_loss_, {});
     if (next_index_++ < options_.cursor->next_bundle) return;
     const bool is_first_of_connection = !std::exchange(has_connection_delivered_, true);
     if (decoder_rendition_ != connection_rendition_ && has_decoder_state_ &&
@@ -91,24 +91,13 @@ class Viewer::Impl {
     rendition_ = decoder_rendition_ = connection_rendition_;
     has_decoder_state_ = true;
     ++options_.cursor->next_bundle;
+    loss = losses_.add_bundle(bundle, std::move(loss), options_.last_timestamps);
     options_.last_timestamps.add_units(bundle.audio, bundle.video);
     if (!bundle.video.frames.empty()) {
       lag_.add_bundle(runtime_.now(), bundle.video.frames.back().unit.timestamp);
       connection_.set_lag_allowance(lag_.get_allowance());
     }
     if (report_loss(loss) && handlers_.on_bundle) handlers_.on_bundle(bundle);
-  }
-
-  /// Omits the time for which the viewer has received units from an earlier generation.
-  UnitsLost take_loss() {
-    UnitsLost loss = std::exchange(next_loss_, {});
-    for (LostRange& range : loss.ranges) {
-      if (const auto timestamp = find_complete_time(options_.last_timestamps, range.source))
-        range.first_timestamp = std::max(range.first_timestamp, *timestamp + 1us);
-    }
-    std::erase_if(loss.ranges,
-                  [](const LostRange& range) { return range.first_timestamp >= range.end_timestamp; });
-    return loss;
   }
 
   /// Returns false if the handler has destroyed the viewer.
@@ -241,6 +230,7 @@ class Viewer::Impl {
   Handlers handlers_;
   ReconnectingConnection connection_;
   LagEstimator lag_;
+  LossFilter losses_;
   /// The last delivered frame, packet and caption of the incarnation.
   std::array<TrackEnd, 3> track_ends_;
   /// By address, of the requests since the last acceptance.

@@ -39,9 +39,10 @@ void Feed::copy_shared_bundles(const Feed& replaced, const SubscribeAccepted& ac
   for (BundleIndex index = start.first_bundle; index < end; ++index) {
     cache_->add_video(source.make_video_part(index),
                       schedule.has_delay() ? schedule.get_arrival(index) : BundleArrival{}, runtime_.now());
-    for (uint8_t output = 0; output < languages_.size(); ++output)
-      cache_->add_audio(
-          {.index = index, .output_index = output, .body = {source.get_entry(index).get_audio(output)}});
+    for (size_t output = 0; output < languages_.size(); ++output)
+      cache_->add_audio({.index = index,
+                         .output_index = static_cast<uint8_t>(output),
+                         .body = {source.get_entry(index).get_audio(output)}});
   }
   release_bundles();
 }

@@ -7,24 +7,25 @@ namespace {
 
 /// Two generations that share no record of their cut still have nearly the same units at each index.
 constexpr BundleIndex max_index_difference = 64;
+/// About max_caption_lag, for a cut without a bound.
+constexpr BundleIndex max_splice_bundle_count = 1024;
 
 bool has_media_timestamp(const TrackTimestamps& timestamps) { return timestamps.frame || timestamps.packet; }
 
 // The viewer may have left another edge in the middle of its splice.
-void resume_splice(ViewerPosition& position, const Generations& generations, size_t output_index) {
+void resume_splice(ViewerPosition& position, const Generations& generations) {
   const TrackTimestamps& timestamps = position.get_last_timestamps();
-  if (generations.get_cuts().empty() || position.get_generation() != generations.get_latest() ||
-      !has_media_timestamp(timestamps))
-    return;
-  const OutputCut& cut = generations.get_cuts().back();
-  const bool has_passed_cut = output_index >= cut.shared_bundle_ends.size() ||
-                              position.get_next_bundle() >= cut.shared_bundle_ends[output_index];
-  if (!has_passed_cut || !cut.released_bound ||
-      std::max(timestamps.frame, timestamps.packet) > *cut.released_bound + max_caption_lag + max_skew)
-    return;
-  position.get_encoder().start_splice(Splice(timestamps, timestamps.frame > cut.released_bound
-                                                             ? Splice::Decoder::has_references
-                                                             : Splice::Decoder::needs_references));
+  const OutputCut* cut = generations.find_cut(position.get_generation());
+  const BundleIndex first_bundle = generations.get_first_bundle(position.get_generation());
+  if (cut == nullptr || position.get_next_bundle() < first_bundle) return;
+  const std::optional<SourceTime> bound = cut->released_bound;
+  const bool is_near_cut = bound ? std::max(timestamps.frame, timestamps.packet) <= *bound + max_caption_lag
+                                 : position.get_next_bundle() < first_bundle + max_splice_bundle_count;
+  if (!is_near_cut || !has_media_timestamp(timestamps)) return;
+  // A frame after the bound can only have come from this generation.
+  const bool has_references = bound && timestamps.frame > bound;
+  position.get_encoder().start_splice(Splice(
+      timestamps, has_references ? Splice::Decoder::has_references : Splice::Decoder::needs_references));
 }
 
 ReadResult splice_viewer(ViewerPosition& position, const Generations& generations, size_t output_index) {
@@ -91,8 +92,7 @@ std::optional<ReadResult> follow_generation(ViewerPosition& position) {
   const bool is_internal = position.get_writer().is_internal();
   if (position.get_state() == ViewerPosition::State::starting &&
       position.get_encoder().get_splice() == nullptr) {
-    is_internal ? start_packaged_generation(position, generations)
-                : resume_splice(position, generations, *output_index);
+    is_internal ? start_packaged_generation(position, generations) : resume_splice(position, generations);
   }
   if (generation == generations.get_latest()) return std::nullopt;
   if (generation > generations.get_latest()) {

@@ -13,8 +13,9 @@ BundleIndex find_min_shared_end(const OutputCut& cut) {
 
 }  // namespace
 
-bool Generations::contains(ChannelId generation) const {
-  return generation == channel_ || std::ranges::count(cuts_, generation, &OutputCut::generation) != 0;
+const OutputCut* Generations::find_cut(ChannelId generation) const {
+  const auto cut = std::ranges::find(cuts_, generation, &OutputCut::generation);
+  return cut == cuts_.end() ? nullptr : &*cut;
 }
 
 std::span<const OutputCut> Generations::get_cuts_after(ChannelId generation) const {
@@ -42,8 +43,8 @@ ChannelId Generations::find_origin(BundleIndex index) const {
 }
 
 BundleIndex Generations::get_first_bundle(ChannelId generation) const {
-  const auto cut = std::ranges::find(cuts_, generation, &OutputCut::generation);
-  return cut == cuts_.end() ? 0 : find_min_shared_end(*cut);
+  const OutputCut* cut = find_cut(generation);
+  return cut == nullptr ? 0 : find_min_shared_end(*cut);
 }
 
 std::optional<SourceTime> Generations::find_released_bound(ChannelId generation) const {

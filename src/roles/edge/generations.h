@@ -20,7 +20,11 @@ class Generations {
   /// A later generation has a higher id.
   ChannelId get_latest() const { return cuts_.empty() ? channel_ : cuts_.back().generation; }
   const std::vector<OutputCut>& get_cuts() const { return cuts_; }
-  bool contains(ChannelId generation) const;
+  bool contains(ChannelId generation) const {
+    return generation == channel_ || find_cut(generation) != nullptr;
+  }
+  /// Returns the cut that has started `generation`, or null.
+  const OutputCut* find_cut(ChannelId generation) const;
   /// Returns the end of the bundles that the log shares with `generation`, which is all_bundles for the
   /// latest. For one that it does not contain, the result is that of the last one before.
   BundleIndex get_shared_end(ChannelId generation, size_t output_index) const;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/client/lost_ranges.h"
-
 namespace tracksplit {
 namespace {
 
@@ -45,7 +43,9 @@ BundleEdit Splice::add_bundle(const BundleCache& cache, size_t output_index, Bun
 bool Splice::skip_bundle(const BundleCache& cache, size_t output_index, BundleIndex index) {
   const BundleCache::Entry& entry = cache.get_entry(index);
   const auto is_missed = [this](const LostRange& range) {
-    return range.end_timestamp > find_complete_time(limits_, range.source);
+    // Captions lag their audio, and a viewer without any may still await its first.
+    return range.end_timestamp >
+           (range.source == Source::video ? limits_.frame : std::min(limits_.packet, limits_.caption));
   };
   Splice next = *this;
   const BundleEdit edit = next.add_bundle(cache, output_index, index);

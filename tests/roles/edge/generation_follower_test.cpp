@@ -306,6 +306,17 @@ TEST_P(TakeoverViewerTest, SpliceIsResumedAtAnotherEdge) {
   EXPECT_EQ(playback.frames, list_sequences(48, playback.packets.back() + 1));
 }
 
+TEST_P(TakeoverViewerTest, ViewerThatLeftBeforeItsFirstFrameOfAGenerationGetsTheReferences) {
+  stall_at(50);
+  take_over(second_generation, 44, 70);
+  channel.cuts.back().released_bound.reset();
+  const Playback& first = start_playback(make_resumption(second_generation, 50));
+  stall_at(100);
+  take_over(third_generation, 95, 100);
+  expect_each_unit_from(first, 50);
+  expect_each_unit_from(start_playback(make_resumption(second_generation, 50)), 50);
+}
+
 TEST_P(TakeoverViewerTest, ReaderOfTheWholeLogFollowsEveryGeneration) {
   stall_at(200);
   take_over(second_generation, 190, 200);
