@@ -18,6 +18,7 @@ constexpr std::string_view config_text = R"(
 [[pipelines]]
 name = "studio"
 format = "h264_aac"
+languages = ["es", "fr", "de", "ja"]
 audio_output = "audio"
 caption_output = ""
 stages = [{name = "video", source = "video", kind = "logo", cpu_us = 1, max_latency_ms = 1},
