@@ -191,16 +191,19 @@ PerSource<std::optional<SourceTime>> LeaseTable::find_obsolete_end(std::optional
                                                                    SourceTime last_timestamp) const {
   const ChannelConfig& config = context_.state.get_config();
   const TrackBuffers& buffers = context_.state.get_buffers();
-  PerSource<Duration> delays;
-  for (size_t index = 0; index < tracks_.size(); ++index) {
-    Duration& delay = delays[config.tracks[index].source];
-    delay = std::max(delay, tracks_[index].get_declared_delay());
+  Duration output_delay = tracks_[video_track].get_declared_delay();
+  Duration caption_delay{};
+  for (const OutputConfig& output : config.outputs) {
+    output_delay = std::max(output_delay, tracks_[output.audio_track].get_declared_delay());
+    if (output.caption_track)
+      caption_delay = std::max(caption_delay, tracks_[*output.caption_track].get_declared_delay());
   }
   // The last bundles may not have reached the edges. A playout delay leaves time to process more.
-  const SourceTime video_end = released_time.value_or(last_timestamp - std::max(delays.video, delays.audio)) -
+  const SourceTime video_end = released_time.value_or(last_timestamp - output_delay) -
                                context_.timing.links.get_retry_delay() - config.request.playout_delay / 2;
   // Captions may follow their bundle.
-  PerSource<std::optional<SourceTime>> ends{video_end, video_end - delays.audio};
+  PerSource<std::optional<SourceTime>> ends{video_end,
+                                            video_end - std::max(caption_delay - output_delay, 0us)};
   for (const Source source : all_sources) {
     const Position watermark = buffers.get_min_watermark(source);
     const auto& units = buffers.get_units()[source];

@@ -42,6 +42,8 @@ OutageMonitor::Verdict OutageMonitor::judge_outage(const ChannelOutage& outage) 
       entry != nullptr && (entry->is_ended_by_operator || entry->is_stopped || !entry->shed_reason.empty()) &&
       outage.has_failed_majority() && outage.stall_time >= timing.get_stall_timeout())
     return Verdict::end_channel;
+  // A request from another ingest would restart the takeover.
+  if (outage.is_coordinator_responsive && takeovers_.reaches_recovery_leader()) return Verdict::wait;
   // The coordinator is about to agree, and another ingest would measure the stall from its start again.
   if (outage.is_coordinator_responsive && outage.has_responsive_link && outage.has_failed_majority() &&
       outage.stall_time < timing.get_reply_timeout())

@@ -1,5 +1,6 @@
 #include "roles/ingest/takeover_requester.h"
 
+#include "adapters/directory/holders.h"
 #include "protocol/peer/takeover_messages.h"
 
 namespace tracksplit {
@@ -13,15 +14,28 @@ bool TakeoverRequester::follow_entry() {
   return true;
 }
 
-void TakeoverRequester::confirm_seal(std::optional<SourceTime> released_bound) const {
+const GenerationEntry* TakeoverRequester::find_pending_generation() const {
   const ChannelEntry* entry = environment_.directory.find_channel(channel_);
-  if (entry == nullptr || entry->generations.empty()) return;
-  const GenerationEntry& generation = entry->generations.back();
-  if (generation.is_established || generation.ingest != environment_.directory.get_self_id()) return;
-  for (Link* link : environment_.leaders.list_member_links(channel_)) {
-    if (link->get_peer() == generation.get_recovery_leader())
-      link->send(IngestSealed{channel_, generation.term, released_bound});
-  }
+  return entry != nullptr && is_takeover_pending(*entry) ? &entry->generations.back() : nullptr;
+}
+
+Link* TakeoverRequester::find_link(NodeId merger) const {
+  const std::vector<Link*> links = environment_.leaders.list_member_links(channel_);
+  const auto found = std::ranges::find(links, merger, &Link::get_peer);
+  return found == links.end() ? nullptr : *found;
+}
+
+void TakeoverRequester::confirm_seal(std::optional<SourceTime> released_bound) const {
+  const GenerationEntry* generation = find_pending_generation();
+  if (generation == nullptr || generation->ingest != environment_.directory.get_self_id()) return;
+  if (Link* link = find_link(generation->get_recovery_leader()))
+    link->send(IngestSealed{channel_, generation->term, released_bound});
+}
+
+bool TakeoverRequester::reaches_recovery_leader() const {
+  const GenerationEntry* generation = find_pending_generation();
+  const Link* link = generation == nullptr ? nullptr : find_link(generation->get_recovery_leader());
+  return link != nullptr && link->is_up_both_ways();
 }
 
 void TakeoverRequester::report_stall(Duration stall_time, Term highest_term, bool is_publishing) {

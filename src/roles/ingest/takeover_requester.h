@@ -29,11 +29,17 @@ class TakeoverRequester {
   /// See LogBehind. A new generation clears it.
   void set_log_behind(bool is_log_behind) { is_log_behind_ = is_log_behind; }
 
+  /// A takeover is in progress at a recovery leader that this ingest reaches.
+  bool reaches_recovery_leader() const;
   Term get_generation_term() const { return generation_term_; }
   /// For how long this object has known that generation.
   Duration get_generation_age() const { return environment_.runtime.get_observed_time() - generation_time_; }
 
  private:
+  /// Returns null unless the latest generation is not established yet.
+  const GenerationEntry* find_pending_generation() const;
+  Link* find_link(NodeId merger) const;
+
   Environment environment_;
   ChannelId channel_;
   Term generation_term_{};

@@ -334,6 +334,17 @@ TEST_F(IngestFailoverTest, PublisherCarriesTheSealToAnIngestThatLacksTheGenerati
   expect_complete_stream(600ms);
 }
 
+TEST_F(IngestFailoverTest, SlowTakeoverDoesNotMoveThePublisher) {
+  start_publisher(addresses);
+  for (const size_t index : {0, 2}) crash_merger(index);
+  simulation.run_for(200ms);
+  start_generation(0);
+  simulation.run_for(3s);
+  finish_takeover(0);
+  expect_complete_stream(3300ms);
+  EXPECT_THAT(accepted_addresses, ElementsAre(addresses[0]));
+}
+
 TEST_F(IngestFailoverTest, ClosedConnectionIsStillReplayed) {
   start_publisher(addresses);
   source_timer.reset();
