@@ -230,7 +230,8 @@ std::vector<NodeId> choose_takeover_voters(const ClusterState& state, const Chan
     const auto score = sites.failure_scores.find(node.id);
     return std::tuple(
         status.load.disk.is_full, contains_node(sites.unreachable, node.id),
-        is_poorly_connected(state, node.id), score == sites.failure_scores.end() ? 0 : score->second,
+        is_poorly_connected(state, node.id) && !(sites.is_congested && is_survivor),
+        score == sites.failure_scores.end() ? 0 : score->second, sites.is_congested && !is_survivor,
         has_broken_link(state, node.id, std::span(survivors).first(survivors.empty() ? 0 : 1)),
         state.has_slow_disk(node.id), node.state != NodeState::up, is_likely_overloaded(state, node.id),
         lacks_capacity, !is_survivor, !has_known_links(state, node.id));

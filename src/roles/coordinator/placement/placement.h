@@ -19,6 +19,8 @@ struct TakeoverSites {
   std::vector<NodeId> unreachable;
   /// Higher for the mergers that are more likely the unknown cause of a failed takeover.
   std::map<NodeId, int> failure_scores;
+  /// Another leader might not get a survivor's log in time, so the survivors stay whatever their load.
+  bool is_congested = false;
 };
 
 /// Chooses the voters of a new generation of `channel`, the recovery leader first. It keeps the survivors

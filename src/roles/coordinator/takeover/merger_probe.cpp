@@ -10,9 +10,34 @@ constexpr Duration max_round_interval = default_timing.get_reply_timeout();
 constexpr Duration max_answer_delay = 2 * default_timing.get_min_jitter();
 constexpr Duration probe_timeout = 2 * default_timing.heartbeat_interval;
 
+bool had_busy_network(const NodeStatus& status) { return status.signal.get_network().was_recently_high(); }
+
+bool is_cluster_congested(const ClusterState& state) {
+  size_t merger_count = 0;
+  size_t congested_count = 0;
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (node.role != Role::merger || !state.get_status(id).is_connected) continue;
+    ++merger_count;
+    congested_count += had_busy_network(state.get_status(id)) ? 1 : 0;
+  }
+  return 4 * congested_count > merger_count;
+}
+
 }  // namespace
 
+void MergerProbe::detect_own_pause() {
+  const Duration previous = std::exchange(stalled_time_, runtime_.now() - runtime_.get_observed_time());
+  if (stalled_time_ - previous >= default_timing.get_reply_timeout())
+    resumption_end_time_ = runtime_.get_observed_time() + default_timing.get_stall_timeout();
+}
+
+bool MergerProbe::is_congested(NodeId merger) const {
+  return is_cluster_congested_ ||
+         (state_.get_node_state(merger) != NodeState::lost && had_busy_network(state_.get_status(merger)));
+}
+
 void MergerProbe::probe_mergers(bool is_link_state_known) {
+  detect_own_pause();
   is_link_state_known_ = is_link_state_known;
   const Instant now = runtime_.get_observed_time();
   const Instant first_answer_time = first_round_time_ + max_answer_delay;
@@ -20,6 +45,7 @@ void MergerProbe::probe_mergers(bool is_link_state_known) {
   if (last_round_time_ && now - *last_round_time_ < round_interval && !are_first_answers_due) return;
   if (!last_round_time_ || now - *last_round_time_ > max_round_interval) first_round_time_ = now;
   last_round_time_ = now;
+  is_cluster_congested_ = is_cluster_congested(state_);
   liveness_.clear();
   for (const auto& [id, link_id] : node_links_) {
     const NodeEntry* node = state_.get_view().find_node(id);
@@ -27,8 +53,9 @@ void MergerProbe::probe_mergers(bool is_link_state_known) {
     if (node == nullptr || node->role != Role::merger || link == nullptr) continue;
     const NodeLoad& load = state_.get_status(id).load;
     // Takeovers would add to the load that delays the answer.
-    const Duration allowance = 2 * (link->get_round_trip_time() + load.network_delay + runtime_.get_lag()) +
-                               (load.is_starved ? default_timing.get_lag_allowance() : 0us);
+    const Duration allowance =
+        2 * (link->get_round_trip_time() + load.network_delay + runtime_.get_lag()) +
+        (load.is_starved || is_congested(id) ? default_timing.get_lag_allowance() : 0us);
     const Duration delay = links_.probe_link(*link) - allowance;
     const bool has_answered = delay < max_answer_delay && now - first_round_time_ >= max_answer_delay;
     liveness_[id] = has_answered             ? Liveness::responsive
@@ -42,9 +69,9 @@ Liveness MergerProbe::get_liveness(NodeId merger) const {
   if (node_state == NodeState::lost) return Liveness::disconnected;
   const NodeStatus& status = state_.get_status(merger);
   if (!status.is_connected) {
-    const bool has_registered = status.start_time.has_value();
-    return is_link_state_known_ || has_registered || node_state == NodeState::down ? Liveness::disconnected
-                                                                                   : Liveness::unknown;
+    const bool is_confirmed =
+        (is_link_state_known_ || status.start_time) && runtime_.get_observed_time() >= resumption_end_time_;
+    return is_confirmed || node_state == NodeState::down ? Liveness::disconnected : Liveness::unknown;
   }
   const auto found = liveness_.find(merger);
   return found == liveness_.end() ? Liveness::unknown : found->second;

@@ -24,11 +24,15 @@ class MergerProbe {
   /// Tests the links of all mergers, because any may become a voter. Call it repeatedly while a log stalls.
   /// `is_link_state_known` is false while most mergers are still looking for this coordinator.
   void probe_mergers(bool is_link_state_known);
+  /// Call it a few times per second, also while no log stalls.
+  void detect_own_pause();
   Liveness get_liveness(NodeId merger) const;
   bool is_responsive(NodeId merger) const { return get_liveness(merger) == Liveness::responsive; }
   bool has_failed(NodeId merger) const { return get_liveness(merger) >= Liveness::silent; }
   /// Whether `merger` has failed the current probe. False while no log stalls.
   bool is_silent(NodeId merger) const;
+  /// Messages have recently queued in the network of `merger`, or in that of many mergers.
+  bool is_congested(NodeId merger) const;
   std::vector<NodeId> list_responsive_mergers() const;
 
  private:
@@ -42,6 +46,11 @@ class MergerProbe {
   Instant first_round_time_;
   std::optional<Instant> last_round_time_;
   bool is_link_state_known_ = false;
+  bool is_cluster_congested_ = false;
+  /// The sum of this loop's stalls at the last check.
+  Duration stalled_time_ = runtime_.now() - runtime_.get_observed_time();
+  /// Nodes end their sessions while this coordinator is paused, and have until then to register again.
+  Instant resumption_end_time_ = Instant::min();
 };
 
 }  // namespace tracksplit

@@ -9,8 +9,8 @@ namespace {
 constexpr Duration silence_timeout = default_timing.silence_timeout;
 /// An election and its first commit, with time to repeat both.
 constexpr Duration election_timeout = default_timing.get_stall_timeout();
-/// Elections fail while mergers lack CPU time, and a takeover would cost them more.
-constexpr Duration starved_election_timeout = default_timing.close_timeout;
+/// Elections fail while mergers lack CPU time or bandwidth, and a takeover would cost them more.
+constexpr Duration overloaded_election_timeout = default_timing.close_timeout;
 /// The backlog that a slow majority may cause. The rest of max_output_delay is for the takeover.
 constexpr Duration max_backlog = max_output_delay - 4 * max_commit_queue_time;
 /// A failover needs several syncs in sequence on each remaining disk.
@@ -70,7 +70,7 @@ class OutageDiagnosis {
              (stall_time >= max_backlog && state_.get_status(merger).ineligibility_reason != nullptr) ||
              (stall_time >= max_backlog && has_failure && !is_merger_fast(state_, merger));
     };
-    if (stall_time >= (has_failure ? silence_timeout * 3 / 2 : max_backlog) &&
+    if (!is_congested_ && stall_time >= (has_failure ? silence_timeout * 3 / 2 : max_backlog) &&
         (lacks_majority(is_slow) || (stall_time >= max_backlog && is_leader_overloaded())))
       return TakeoverCause::slow_majority;
     if (stall_time >= get_election_timeout() && !has_leader()) return TakeoverCause::no_leader;
@@ -102,12 +102,15 @@ class OutageDiagnosis {
         std::all_of(generation.voters.begin() + 1, generation.voters.end(), is_gone))
       return true;
     const Duration age = now_ - outage_.generation_time;
-    if (outage_.request && outage_.request->ingest != generation.ingest && age >= silence_timeout)
+    const bool is_overdue = age >= get_election_timeout() / 4;
+    // A recovery leader that already leads needs no seal any more.
+    if (outage_.request && outage_.request->ingest != generation.ingest && is_overdue &&
+        state_.get_status(channel_.id).leader == NodeId::none)
       return true;
     const auto report = outage_.reports.find(generation.get_recovery_leader());
     const bool has_given_up = report != outage_.reports.end() && report->second.term >= generation.term &&
                               !report->second.replica.is_taking_over;
-    if (has_given_up && age >= silence_timeout) return true;
+    if (has_given_up && is_overdue) return true;
     // Without an ingest, the recovery leader waits for the absent holders.
     if (!outage_.request && !are_all_holders_responsive()) return false;
     const auto& generations = channel_.generations;
@@ -138,9 +141,10 @@ class OutageDiagnosis {
       return probe_.has_failed(merger) ||
              (has_failure && report != outage_.reports.end() && !report->second.replica.is_trusted);
     };
-    return lacks_majority(cannot_vote) || std::ranges::any_of(voter_sets_, [&](const auto& voters) {
-             return is_quorum_partitioned(state_, voters);
-           });
+    // Congestion also breaks links, briefly.
+    const auto is_partitioned = [&](const auto& voters) { return is_quorum_partitioned(state_, voters); };
+    return lacks_majority(cannot_vote) ||
+           (!is_congested_ && std::ranges::any_of(voter_sets_, is_partitioned));
   }
 
   /// A leader that loses its followers resigns, and then reports like them.
@@ -167,7 +171,7 @@ class OutageDiagnosis {
     const bool is_starved = std::ranges::any_of(channel_.replicas, [&](NodeId merger) {
       return !probe_.has_failed(merger) && state_.get_status(merger).load.is_starved;
     });
-    return is_starved ? starved_election_timeout : election_timeout;
+    return is_starved || is_congested_ ? overloaded_election_timeout : election_timeout;
   }
 
   const ClusterState& state_;
@@ -176,6 +180,7 @@ class OutageDiagnosis {
   const LogOutage& outage_;
   const Instant now_;
   const std::vector<NodeId> holders_ = list_remaining_holders(channel_, state_.get_view().get_nodes());
+  const bool is_congested_ = is_channel_congested(probe_, channel_);
   std::vector<std::vector<NodeId>> voter_sets_{channel_.replicas};
 };
 
@@ -185,6 +190,10 @@ std::optional<TakeoverCause> find_takeover_cause(const ClusterState& state, cons
                                                  const ChannelEntry& channel, const LogOutage& outage,
                                                  Instant now) {
   return OutageDiagnosis(state, probe, channel, outage, now).find_cause();
+}
+
+bool is_channel_congested(const MergerProbe& probe, const ChannelEntry& channel) {
+  return std::ranges::any_of(channel.replicas, [&](NodeId merger) { return probe.is_congested(merger); });
 }
 
 bool is_merger_fast(const ClusterState& state, NodeId merger) {

@@ -46,6 +46,9 @@ std::optional<TakeoverCause> find_takeover_cause(const ClusterState& state, cons
                                                  const ChannelEntry& channel, const LogOutage& outage,
                                                  Instant now);
 
+/// A takeover copies the log's head over the same full links, so the log then gets much more time.
+bool is_channel_congested(const MergerProbe& probe, const ChannelEntry& channel);
+
 /// Whether `merger` commits at its usual speed, as far as its load reports show.
 bool is_merger_fast(const ClusterState& state, NodeId merger);
 

@@ -71,6 +71,7 @@ void TakeoverPlanner::check_channels() {
   std::erase_if(channel_budgets_, is_removed);
   for (auto item = outages_.begin(); item != outages_.end();)
     item = is_removed(*item) || !expire_evidence(item->second) ? outages_.erase(item) : std::next(item);
+  probe_.detect_own_pause();
   if (!outages_.empty()) probe_.probe_mergers(registry_.is_link_state_known());
 
   const std::map<ChannelId, Instant> previous_times = std::exchange(abandon_times_, {});
@@ -119,12 +120,13 @@ void TakeoverPlanner::examine_outage(const ChannelEntry& channel, LogOutage& out
       .survivors = list_survivors(channel, outage),
       .ingest = outage.request ? outage.request->ingest : NodeId::none,
       .unreachable = outage.request ? outage.request->message.unreachable_mergers : std::vector<NodeId>{},
-      .failure_scores = score_failed_voters(channel)};
+      .failure_scores = score_failed_voters(channel),
+      .is_congested = is_channel_congested(probe_, channel)};
   std::vector<NodeId> voters = choose_takeover_voters(state_, channel, sites);
   if (voters.empty()) return;
   // If the disks are slow everywhere, as on a shared volume, or no merger has capacity, nothing is gained.
   const auto is_better = [&](NodeId merger) {
-    return is_merger_fast(state_, merger) &&
+    return is_merger_fast(state_, merger) && !probe_.is_congested(merger) &&
            (contains_node(channel.replicas, merger) || has_replica_capacity(state_, channel, merger));
   };
   if (cause == TakeoverCause::slow_majority &&

@@ -282,6 +282,39 @@ TEST_F(TakeoverPlannerTest, StarvedMergersGetMoreTimeToAnswer) {
   EXPECT_FALSE(report_stall({id}, 600ms));
 }
 
+TEST_F(TakeoverPlannerTest, CongestedClusterWaitsLongerAndKeepsItsSurvivor) {
+  start_with_channel(8);
+  for (TestNode* merger : mergers_) {
+    if (!contains_node(old_voters, merger->entry.id)) merger->load.network_delay = 15ms;
+  }
+  get_voter(2).load.disk.sync_delay = 300ms;
+  simulation_.run_for(600ms);
+  for (const size_t index : {0, 1}) get_voter(index).host.pause();
+  EXPECT_THAT(report_stall({id}).value(), testing::AllOf(testing::Gt(850ms), testing::Lt(1100ms)));
+  EXPECT_EQ(get_generation().get_recovery_leader(), old_voters[2]);
+}
+
+TEST_F(TakeoverPlannerTest, SlowVoterBesideAFailedOneCausesNoTakeoverWhileItIsCongested) {
+  start_with_channel(8);
+  get_voter(0).load = {.disk = {.sync_delay = 210ms}, .network_delay = 15ms};
+  simulation_.run_for(600ms);
+  kill_node(get_voter(1));
+  EXPECT_FALSE(report_stall({id}));
+}
+
+TEST_F(TakeoverPlannerTest, SessionsThatEndDuringAPauseOfTheCoordinatorCauseNoTakeover) {
+  start_with_channel(6);
+  for (TestCoordinator& node : coordinators_) node.host.pause();
+  for (const size_t index : {0, 1}) kill_node(get_voter(index));
+  for (int count = 0; count < 20; ++count) {
+    ingest_->directory->request_takeover({.channel = id, .stall_time = 100ms});
+    simulation_.run_for(50ms);
+  }
+  for (TestCoordinator& node : coordinators_) node.host.resume();
+  EXPECT_FALSE(report_stall({id}, 600ms));
+  EXPECT_TRUE(report_stall({id}, 1s));
+}
+
 class SlowMergersTest : public TakeoverPlannerTest {
  protected:
   /// Gives the first `slow_count` mergers of a channel a slow disk, and returns whether it is taken over.
