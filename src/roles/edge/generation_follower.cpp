@@ -17,7 +17,7 @@ void resume_splice(ViewerPosition& position, const Generations& generations) {
   const TrackTimestamps& timestamps = position.get_last_timestamps();
   const OutputCut* cut = generations.find_cut(position.get_generation());
   const BundleIndex first_bundle = generations.get_first_bundle(position.get_generation());
-  if (cut == nullptr || position.get_next_bundle() < first_bundle) return;
+  if (cut == nullptr) return;
   const std::optional<SourceTime> bound = cut->released_bound;
   const bool is_near_cut = bound ? std::max(timestamps.frame, timestamps.packet) <= *bound + max_caption_lag
                                  : position.get_next_bundle() < first_bundle + max_splice_bundle_count;
