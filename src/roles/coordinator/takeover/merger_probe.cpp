@@ -10,15 +10,13 @@ constexpr Duration max_round_interval = default_timing.get_reply_timeout();
 constexpr Duration max_answer_delay = 2 * default_timing.get_min_jitter();
 constexpr Duration probe_timeout = 2 * default_timing.heartbeat_interval;
 
-bool had_busy_network(const NodeStatus& status) { return status.signal.get_network().was_recently_high(); }
-
 bool is_cluster_congested(const ClusterState& state) {
   size_t merger_count = 0;
   size_t congested_count = 0;
   for (const auto& [id, node] : state.get_view().get_nodes()) {
     if (node.role != Role::merger || !state.get_status(id).is_connected) continue;
     ++merger_count;
-    congested_count += had_busy_network(state.get_status(id)) ? 1 : 0;
+    congested_count += state.had_busy_network(id) ? 1 : 0;
   }
   return 4 * congested_count > merger_count;
 }
@@ -33,7 +31,7 @@ void MergerProbe::detect_own_pause() {
 
 bool MergerProbe::is_congested(NodeId merger) const {
   return is_cluster_congested_ ||
-         (state_.get_node_state(merger) != NodeState::lost && had_busy_network(state_.get_status(merger)));
+         (state_.get_node_state(merger) != NodeState::lost && state_.had_busy_network(merger));
 }
 
 void MergerProbe::probe_mergers(bool is_link_state_known) {
