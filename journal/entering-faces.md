@@ -34,7 +34,7 @@ The first version encoded the previous picture again. I expected that to be near
 A shed frame is now a non-reference frame that skips every macroblock, so only decoding remains, which is 10%. Lowering the size was not built: it restarts
 the encoders, changes the HLS header, and saves no decoding either.
 
-x264 derives the picture order from `frame_num`, for which H.264 does not allow two non-reference frames in a row. FFmpeg and Chromium decode them; a hardware
+x264 derives the picture order from `frame_num`, for which H.264 does not allow two non-reference frames in a row. FFmpeg, Chromium and Firefox decode them; a hardware
 decoder was not tried.
 
 The stage estimates its lag from its own clock, and resets it whenever its input is empty. One stall counts for at most a fifth of the threshold, so that a

@@ -19,7 +19,10 @@ still list `de` or `ja`, so only a request without any supported language is ref
 Terms become placeholders that Apertium passes on: numbers for numbers, so that nouns agree, and unknown words for the rest. If a placeholder does not come back exactly once,
 the pieces between the terms are translated one by one. The recognizer writes "summer twenty", so terms match by their letters and digits only.
 
-On text, every term of 50 model-written sentences survives in all four languages. Through the recognizer, SURVIVAL.
+On text, every term of 50 model-written sentences survives in all four languages. Spoken by flite and recognized, 19 of the 22 numbers in the first 30 did, and 19 of their 32 names and codes.
+
+Giving the recognizer each name as one word raised that to 27 of 32. As new words of the language model, they crashed sphinxbase in three runs of nine, and in the one run with `MALLOC_PERTURB_`.
+They are now further pronunciations of "product", which scores the same and passed five runs, four of them with `MALLOC_PERTURB_`. No human voice was tried.
 
 ## Alignment
 

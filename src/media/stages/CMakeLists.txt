@@ -82,10 +82,10 @@ target_link_libraries(tracksplit-stage-http_speech PRIVATE tracksplit_translatio
 add_stage_program(render)
 target_link_libraries(tracksplit-stage-render PRIVATE tracksplit_video_effects)
 
-add_stage_program(transcribe speech_recognizer.cpp)
+add_stage_program(transcribe speech_recognizer.cpp term_dictionary.cpp)
 target_include_directories(tracksplit-stage-transcribe SYSTEM PRIVATE
   ${POCKETSPHINX_INCLUDE_DIRECTORY} ${SPHINXBASE_INCLUDE_DIRECTORY})
-target_link_libraries(tracksplit-stage-transcribe PRIVATE pocketsphinx sphinxbase)
+target_link_libraries(tracksplit-stage-transcribe PRIVATE tracksplit_translation pocketsphinx sphinxbase)
 
 add_stage_program(translate apertium_translator.cpp filter_process.cpp)
 target_link_libraries(tracksplit-stage-translate PRIVATE tracksplit_translation)

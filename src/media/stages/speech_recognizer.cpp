@@ -5,6 +5,9 @@
 
 #include <utility>
 
+#include "media/stages/glossary.h"
+#include "media/stages/term_dictionary.h"
+
 namespace tracksplit {
 namespace {
 
@@ -41,7 +44,8 @@ Decoder load_decoder(const std::string& model_directory) {
   return decoder;
 }
 
-std::optional<Sentence> read_hypothesis(ps_decoder_t& decoder, SourceTime origin, bool is_final) {
+std::optional<Sentence> read_hypothesis(ps_decoder_t& decoder, const TermDictionary& terms, SourceTime origin,
+                                        bool is_final) {
   constexpr Duration frame_duration = 10ms;
   std::vector<TimedText> words;
   for (ps_seg_t* segment = ps_seg_iter(&decoder); segment != nullptr; segment = ps_seg_next(segment)) {
@@ -50,7 +54,9 @@ std::optional<Sentence> read_hypothesis(ps_decoder_t& decoder, SourceTime origin
     ps_seg_frames(segment, &first_frame, &last_frame);
     // Silence and noise are in brackets, and a variant of a pronunciation has its number in parentheses.
     const std::string_view name = ps_seg_word(segment);
-    const std::string word(name.substr(0, name.find_first_of("<[(")));
+    const auto term = terms.find(std::string(name));
+    const std::string word =
+        term != terms.end() ? term->second : std::string(name.substr(0, name.find_first_of("<[(")));
     if (!word.empty())
       words.push_back(
           {word, origin + first_frame * frame_duration, origin + (last_frame + 1) * frame_duration});
@@ -66,6 +72,7 @@ std::optional<Sentence> read_hypothesis(ps_decoder_t& decoder, SourceTime origin
 
 SpeechRecognizer::SpeechRecognizer(StageParameters& parameters)
     : model_directory_(parameters.take_text("model_directory", "/usr/share/pocketsphinx/model/en-us")),
+      terms_(Glossary(parameters, "").get_terms()),
       max_lag_(take_max_lag(parameters)),
       max_queued_chunk_count_(take_max_lead_s(parameters, default_max_lead_s) * model_sample_rate /
                               chunk_sample_count),
@@ -141,12 +148,13 @@ std::optional<SpeechRecognizer::Chunk> SpeechRecognizer::take_chunk(const std::s
 
 void SpeechRecognizer::recognize_until_stopped(const std::stop_token& stop) {
   const Decoder decoder = load_decoder(model_directory_);
+  const TermDictionary terms = add_terms(*decoder, terms_);
   // The time that the decoder's first sample would have if the audio had had no gap.
   SourceTime origin;
   Duration decoded_duration{};
   SourceTime decoded_session_start = SourceTime::min();
   const auto report_text = [&](bool is_final) {
-    std::optional<Sentence> sentence = read_hypothesis(*decoder, origin, is_final);
+    std::optional<Sentence> sentence = read_hypothesis(*decoder, terms, origin, is_final);
     const std::lock_guard lock(mutex_);
     if (decoded_session_start != session_start_) return;
     if (sentence) sentences_.push_back(std::move(*sentence));

@@ -47,6 +47,8 @@ class SpeechRecognizer {
   std::optional<Chunk> take_chunk(const std::stop_token& stop);
 
   const std::string model_directory_;
+  /// The terms of the parameter `glossary`, which the recognizer prefers.
+  const std::vector<std::string> terms_;
   const std::chrono::milliseconds max_lag_;
   const size_t max_queued_chunk_count_;
   Resampler resampler_;

@@ -12,6 +12,7 @@
 #include "adapters/stage/stage_check.h"
 #include "channel/merge/silence.h"
 #include "media/stages/clip.h"
+#include "media/stages/sentences.h"
 #include "media/stages/transcript.h"
 
 namespace tracksplit {
@@ -237,6 +238,18 @@ TEST(Transcribe, GivesCaptionsForSpeechAndLeavesTheAudioUnchanged) {
   }
   ASSERT_THAT(lines, testing::SizeIs(testing::AllOf(testing::Ge(1), testing::Le(4))));
   EXPECT_THAT(lines.back(), HasSubstr("welcome"));
+}
+
+TEST(Transcribe, PrefersTheTermsOfItsGlossary) {
+  const ClipDirectory clips;
+  const std::vector<Unit> input = clips.generate_units(
+      "-f lavfi -i \"flite=text='i put glow serum on my face every morning':voice=slt\" "
+      "-af adelay=1000,apad=whole_dur=20 -ar 48000 -c:a aac");
+  const OfferLease offer =
+      make_stage_offer("transcribe", Source::audio,
+                       {{"max_lag_ms", 120'000}, {"glossary", {"Qzx Pro", "GlowSerum 3", "Café", "X"}}});
+  EXPECT_THAT(read_sentences(process_units(offer, input)),
+              testing::Contains(testing::Field(&Sentence::text, HasSubstr("glow serum on my face"))));
 }
 
 TEST(Transcribe, GivesNoCaptionForSpeechBeforeAnEncodersRestart) {

@@ -1,4 +1,4 @@
-"""The three interfaces that the stage http_speech calls. It prints its port, and ends with its standard input.
+"""The interfaces that the stage http_speech calls. It prints its port, and ends with its standard input.
 
 It refuses a request that lacks what their OpenAPI description (version 2.3.0) requires, or has other fields
 than the stage is meant to send. Words in a text, or the name of the transcription model, select a failure.

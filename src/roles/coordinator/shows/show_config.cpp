@@ -59,7 +59,9 @@ void set_stage_parameters(const ClusterState& state, const Show& show, ChannelCo
 
 const char* find_parameter_field(std::string_view kind) {
   if (kind == get_face_blur_config().kind || kind == "render") return "blur";
-  return kind == get_translate_config().kind || kind == http_speech_stage_kind ? "glossary" : nullptr;
+  const bool has_glossary =
+      kind == get_translate_config().kind || kind == transcribe_stage_kind || kind == http_speech_stage_kind;
+  return has_glossary ? "glossary" : nullptr;
 }
 
 ChannelRequest apply_show_settings(const ClusterState& state, ChannelRequest request) {
