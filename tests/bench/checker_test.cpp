@@ -300,10 +300,20 @@ TEST(Checker, ReportsEachUnitThatASpliceSkipsOrRepeats) {
     for (const Bundle& bundle : std::span(keyframe, bundles.end())) stream.check_bundle(bundle);
     EXPECT_FALSE(stream.is_splicing());
     const ViolationCounts counts = count_violations(violations);
-    EXPECT_EQ(counts.empty(), shift == 0);
-    EXPECT_EQ(counts.contains("missing_unit"), shift == 1);
+    EXPECT_EQ(counts.empty(), shift != -1);
+    EXPECT_EQ(stream.take_skipped_ranges().size(), shift == 1 ? 3 : 0);
     EXPECT_EQ(counts.contains("duplicate_unit"), shift == -1);
   }
+}
+
+TEST(Checker, AllowsASpliceToSkipOnlyUnitsThatAnyShardSawRejected) {
+  Measurements merged;
+  merged.skipped_ranges = {{{7, Source::video, 10, 20}, 2}, {{7, Source::audio, 30, 40}, 1}};
+  Measurements other;
+  other.rejected_ranges = {{7, Source::video, 13, 25}, {7, Source::audio, 30, 40}, {8, Source::video, 0, 20}};
+  merged.merge(other);
+  merged.check_skipped_ranges();
+  EXPECT_EQ(count_violations(merged.violations), (ViolationCounts{{"missing_unit", 2 * 3}}));
 }
 
 TEST(Checker, AllowsOnlyTheLastCaptionsOfAStreamThatStaysOpen) {

@@ -122,11 +122,9 @@ void AudienceViewer::start_session() {
           .on_finished = std::bind_front(&AudienceViewer::handle_finished, this),
           .on_suspension =
               [this](const ChannelSuspension& suspension) {
-                session_->stream.allow_omission();
                 session_->meter.handle_suspension(!suspension.reason.empty(), context_.clock.now());
               },
-          .on_skip = [this](const BundlesSkipped& skipped) { session_->renditions->handle_skip(skipped); },
-          .on_loss = [this](const UnitsLost&) { session_->stream.allow_omission(); }});
+          .on_skip = [this](const BundlesSkipped& skipped) { session_->renditions->handle_skip(skipped); }});
 
   Duration end_time = group.stop.value_or(unbounded_time);
   if (group.mean_session) {
@@ -170,6 +168,9 @@ void AudienceViewer::handle_bundle(const Bundle& bundle) {
     session_->renditions->check_bundle(bundle, session_->viewer->get_rendition());
   const bool is_spliced = session_->stream.is_splicing();
   raise_maximum(context_.recorder.measurements.skew, session_->stream.check_bundle(bundle));
+  for (const auto& [source, range] : session_->stream.take_skipped_ranges())
+    ++context_.recorder.measurements
+          .skipped_ranges[{session_->channel.get_index(), source, range.first, range.end}];
   if (session_->history)
     is_spliced ? session_->history->skip_bundle() : session_->history->check_bundle(bundle);
   session_->meter.handle_bundle(bundle, now);

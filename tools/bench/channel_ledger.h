@@ -30,6 +30,7 @@ class ChannelLedger {
   void record_eviction(const Error& cause, bool is_expected);
   void record_suspension(std::string_view reason, Duration now, bool is_expected);
 
+  const SequenceSet& get_rejected_units(Source source) const { return rejected_[source]; }
   /// Whether every output has delivered every acknowledged unit.
   bool is_delivered() const;
   /// Reports the units that are missing or unacknowledged. `sent_counts` were passed to the publisher.

@@ -166,7 +166,7 @@ void ChannelLoad::start_viewer(size_t language_index) {
           [this, &verifier, index](const ChannelSuspension& suspension) {
             verifier.handle_suspension(index, !suspension.reason.empty(), context_.clock.now());
           },
-      .on_loss = [&verifier, index](const UnitsLost&) { verifier.handle_loss(index); }};
+      .on_loss = [&verifier](const UnitsLost&) { verifier.handle_loss(); }};
   ++open_viewer_count_;
   viewers_.push_back(std::make_unique<Viewer>(
       context_.runtime,
@@ -258,6 +258,10 @@ void ChannelLoad::close() {
   if (std::exchange(is_closed_, true)) return;
   if (admission_time_) {
     ledger_.check_completeness(sent_counts_);
+    for (const Source source : all_sources) {
+      for (const SequenceSet::Range& range : ledger_.get_rejected_units(source).get_ranges())
+        measurements_.rejected_ranges.push_back({channel_.get_index(), source, range.first, range.end});
+    }
     context_.recorder.cluster.update_service(channel_.get_index(), [this](const ChannelService& service) {
       measurements_.suspended_channel_count += service.suspensions.empty() ? 0 : 1;
       measurements_.suspended_time += service.get_suspended_time();

@@ -1,5 +1,7 @@
 #include "bench/measurements.h"
 
+#include "bench/channel_ledger.h"
+
 namespace tracksplit::bench {
 
 void AdaptationCounts::merge(const AdaptationCounts& other) {
@@ -49,6 +51,24 @@ void Measurements::merge(const Measurements& other) {
   viewer_counts.resize(std::max(viewer_counts.size(), other.viewer_counts.size()));
   for (size_t index = 0; index < other.viewer_counts.size(); ++index)
     viewer_counts[index] += other.viewer_counts[index];
+  for (const auto& [range, count] : other.skipped_ranges) skipped_ranges[range] += count;
+  rejected_ranges.insert(rejected_ranges.end(), other.rejected_ranges.begin(), other.rejected_ranges.end());
+}
+
+void Measurements::check_skipped_ranges() {
+  for (const auto& [range, count] : std::exchange(skipped_ranges, {})) {
+    uint64_t unit_count = range.end_sequence - range.first_sequence;
+    for (const UnitRange& rejected : rejected_ranges) {
+      const uint64_t first = std::max(range.first_sequence, rejected.first_sequence);
+      const uint64_t end = std::min(range.end_sequence, rejected.end_sequence);
+      if (rejected.channel_index == range.channel_index && rejected.source == range.source && first < end)
+        unit_count -= end - first;
+    }
+    violations.add_many(
+        Violation::missing_unit, unit_count * count, get_channel_name(range.channel_index),
+        "{} units of {} sequence={}..{} were not rejected, but a viewer skipped them after a takeover",
+        unit_count, get_source_name(range.source), range.first_sequence, range.end_sequence - 1);
+  }
 }
 
 }  // namespace tracksplit::bench

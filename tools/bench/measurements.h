@@ -2,6 +2,7 @@
 
 #include "base/core/identifiers.h"
 #include "base/core/rendition_index.h"
+#include "base/core/unit.h"
 #include "bench/gap_log.h"
 #include "bench/histogram.h"
 #include "bench/violations.h"
@@ -33,6 +34,16 @@ struct FrameDelivery {
   std::string edge_address;
 };
 
+/// The units of one source from `first_sequence` up to `end_sequence`.
+struct UnitRange {
+  uint32_t channel_index = 0;
+  Source source = Source::video;
+  uint64_t first_sequence = 0;
+  uint64_t end_sequence = 0;
+
+  auto operator<=>(const UnitRange&) const = default;
+};
+
 /// Of the viewers on shaped links.
 struct AdaptationCounts {
   void merge(const AdaptationCounts& other);
@@ -47,6 +58,8 @@ struct AdaptationCounts {
 /// What the clients of one thread, one process or one whole run observed.
 struct Measurements {
   void merge(const Measurements& other);
+  /// Reports the units of `skipped_ranges` that were not rejected. It needs the measurements of all shards.
+  void check_skipped_ranges();
 
   ViolationLog violations;
 
@@ -98,6 +111,9 @@ struct Measurements {
   std::vector<FaultMeasurements> faults;
   /// Connected viewers at each multiple of RunPlan::get_sample_interval().
   std::vector<uint64_t> viewer_counts;
+  /// How often the splice of an audience viewer has skipped each range.
+  std::map<UnitRange, uint64_t> skipped_ranges;
+  std::vector<UnitRange> rejected_ranges;
 };
 
 /// Raises `maximum` to `value`; an empty optional is below every value.

@@ -21,13 +21,9 @@ class OutputVerifier {
   void handle_bundle(size_t incarnation_index, const Bundle& bundle, Duration now);
   void handle_error(size_t incarnation_index, const Error& cause, bool is_final);
   void handle_suspension(size_t incarnation_index, bool is_suspended, Duration now) {
-    incarnations_[incarnation_index].stream.allow_omission();
     if (is_newest(incarnation_index)) meter_.handle_suspension(is_suspended, now);
   }
-  void handle_loss(size_t incarnation_index) {
-    incarnations_[incarnation_index].stream.allow_omission();
-    ledger_.record_loss(language_index_);
-  }
+  void handle_loss() { ledger_.record_loss(language_index_); }
   void handle_end(size_t incarnation_index);
   void handle_fault(const std::shared_ptr<const FaultNotice>& notice);
   void close(Duration now);

@@ -8,7 +8,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr int record_version = 3;
+constexpr int record_version = 4;
 
 template <class Value>
 concept Optional = std::is_same_v<Value, std::optional<typename Value::value_type>>;
@@ -176,6 +176,7 @@ RunRecord merge_records(const RunPlan& plan, std::vector<RunRecord> records) {
     merged.clock_error = has_common_clock ? std::max(merged.clock_error, record.clock_error) : std::nullopt;
   }
   for (const RunRecord& record : records) compare_histories(merged, record);
+  merged.measurements.check_skipped_ranges();
   if (records.size() != merged.shard.count) {
     merged.failures.push_back(
         fmt::format("only {} of {} shards have a record", records.size(), merged.shard.count));

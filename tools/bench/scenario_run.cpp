@@ -53,6 +53,7 @@ class ScenarioRun {
                                              to_seconds(node_faults_[index].at)));
     }
     record_.measurements = load_->finish();
+    record_.measurements.check_skipped_ranges();
     record_.faults = observer_.get_outcomes();
     record_.merger_failures = observer_.get_merger_failures();
     const bool has_disk_limit =

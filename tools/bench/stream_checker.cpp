@@ -65,11 +65,8 @@ void StreamChecker::check_unit(const OutputUnit& output, std::string_view kind, 
   state.last_timestamp = unit.timestamp;
   const uint64_t next_sequence =
       std::exchange(state.next_sequence, unit.sequence + 1).value_or(unit.sequence);
-  if (std::exchange(state.is_spliced, false) && unit.sequence > next_sequence) {
-    violations_.add_many(Violation::missing_unit, unit.sequence - next_sequence, subject_,
-                         "{} sequence={}..{} were skipped after a takeover", kind, next_sequence,
-                         unit.sequence - 1);
-  }
+  if (std::exchange(state.is_spliced, false) && unit.sequence > next_sequence)
+    skipped_ranges_.push_back({unit.source, {next_sequence, unit.sequence}});
 
   bool has_raw_stage = output.epochs.empty();
   for (size_t depth = 0; depth < output.epochs.size(); ++depth) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "bench/sequence_set.h"
 #include "bench/violations.h"
 #include "protocol/client/client_messages.h"
 
@@ -18,8 +19,7 @@ class StreamChecker {
   StreamChecker(std::string subject, ViolationLog& violations)
       : subject_(std::move(subject)), violations_(violations) {}
 
-  /// Starts a stream at `cursor`. Another incarnation is the generation of a lossy takeover, in which each
-  /// track must continue with its next unit.
+  /// Starts a stream at `cursor`. Another incarnation is the generation of a lossy takeover.
   void handle_accepted(const Cursor& cursor);
   /// Returns the largest distance between the bundle's frame and its packets, if it has both.
   std::optional<Duration> check_bundle(const Bundle& bundle);
@@ -29,11 +29,12 @@ class StreamChecker {
   void skip_bundles(uint64_t bundle_count) {
     cursor_.next_bundle += bundle_count;
     reset_decoder();
-    allow_omission();
-  }
-  /// The viewer has been told that the current splice, if any, lacks units.
-  void allow_omission() {
     for (TrackState* track : {&video_, &audio_, &captions_}) track->next_sequence.reset();
+  }
+  /// Returns the units that splices have skipped since the last call, and which the cluster must have
+  /// rejected.
+  std::vector<std::pair<Source, SequenceSet::Range>> take_skipped_ranges() {
+    return std::exchange(skipped_ranges_, {});
   }
   /// Whether the next bundle may be trimmed for this viewer alone.
   bool is_splicing() const { return video_.is_spliced || audio_.is_spliced || captions_.is_spliced; }
@@ -61,6 +62,7 @@ class StreamChecker {
   ViolationLog& violations_;
   Cursor cursor_;
   bool has_takeover_ = false;
+  std::vector<std::pair<Source, SequenceSet::Range>> skipped_ranges_;
   TrackState video_;
   TrackState audio_;
   TrackState captions_;

@@ -318,6 +318,27 @@ RunPlan create_playout_delay_plan(uint64_t seed) {
   return plan;
 }
 
+RunPlan create_congested_takeover_plan(uint64_t seed) {
+  using enum FaultKind;
+  Random random(seed);
+  RunPlan plan = create_run_plan(seed, FaultProfile::double_failures);
+  plan.forbids_stalls = false;
+  uint64_t source_bytes_per_second = 0;
+  for (WorkloadOptions& workload : plan.workloads) {
+    workload.may_be_ended = workload.has_live_viewer = true;
+    for (const Source source : all_sources)
+      source_bytes_per_second += workload.request.rates[source].kbps * 125;
+  }
+  // A leader sends each unit and its results to two followers, a processor and an edge.
+  plan.network.bytes_per_second = source_bytes_per_second * draw_one_of(random, {8, 12, 20});
+  plan.faults = {.kinds = {double_failure, double_failure, reset_connections, client_fault},
+                 .roles = {Role::ingest},
+                 .mean_interval = draw_one_of(random, {500ms, 1500ms}),
+                 .min_duration = 400ms,
+                 .exceeds_durability_promise = true};
+  return plan;
+}
+
 RunPlan create_triple_failure_plan(uint64_t seed) {
   RunPlan plan = create_run_plan(seed, FaultProfile::double_failures);
   plan.faults.failed_replica_count = 3;
@@ -329,6 +350,7 @@ RunPlan create_triple_failure_plan(uint64_t seed) {
 RunPlan create_run_plan(uint64_t seed, std::optional<FaultProfile> profile) {
   if (profile == FaultProfile::sentences) return create_sentence_plan(seed);
   if (profile == FaultProfile::playout_delays) return create_playout_delay_plan(seed);
+  if (profile == FaultProfile::congested_takeovers) return create_congested_takeover_plan(seed);
   if (profile == FaultProfile::triple_failures) return create_triple_failure_plan(seed);
   Random random(~seed);
   using enum FaultProfile;

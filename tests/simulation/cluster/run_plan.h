@@ -33,13 +33,17 @@ enum class FaultProfile : uint8_t {
   playout_delays,
   /// A run of `double_failures` in which all three replicas get the fault.
   triple_failures,
+  /// A run of `double_failures` on links that can hardly carry the channels, with repeated takeovers,
+  /// between which publishers change their ingest.
+  congested_takeovers,
 };
 
 /// Indexed by FaultProfile.
-inline constexpr std::array<std::string_view, 12> fault_profile_names{
+inline constexpr std::array<std::string_view, 13> fault_profile_names{
     "processors",           "mergers",   "mixed",           "disk_losses",
     "wipes_and_rollbacks",  "churn",     "double_failures", "shortages",
-    "shortages_and_faults", "sentences", "playout_delays",  "triple_failures"};
+    "shortages_and_faults", "sentences", "playout_delays",  "triple_failures",
+    "congested_takeovers"};
 
 /// Everything about a run that its seed decides in advance.
 struct RunPlan {
