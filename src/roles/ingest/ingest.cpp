@@ -162,8 +162,8 @@ class Ingest::Impl {
               } else if constexpr (std::is_same_v<Message, LogBehind>) {
                 if (message.stream.serial == 0) context_.histories.handle_log_behind(message.stream.channel);
               }
-              const auto found = publishers_.find(PublisherConnection::get_stream_owner(message.stream));
-              if (found != publishers_.end()) found->second->handle_message(message);
+              const auto found = publishers_.find(ChannelAttachment::get_stream_owner(message.stream));
+              if (found != publishers_.end()) found->second->handle_leader_message(message);
             });
     if (is_handled) return;
     dispatch_frame<MergerLag, MergerCutoff>(frame, [&](const auto& message) {

@@ -56,10 +56,6 @@ struct IngestContext {
   /// An ingest that lacks CPU time refuses the first request to resume a channel. A publisher that only
   /// hedges then stays with its ingest and resends nothing. One that has lost its ingest asks again at once.
   bool should_refuse_resumption(ChannelId channel);
-  ptrdiff_t count_connections(ChannelId channel) const {
-    return std::ranges::distance(std::ranges::equal_range(connections_by_channel, channel, {},
-                                                          &std::pair<ChannelId, ConnectionId>::first));
-  }
   /// Returns the client address of a random other ingest that is up, or an empty string.
   std::string choose_other_ingest();
 };

@@ -41,7 +41,7 @@ void LeaderStream::open(Link& link, uint64_t serial) {
   sent_end_ = history_->get_settled().end_sequence;
   is_suspension_due_ = !suspension_reason_.empty() || discarded_end_.video > sent_end_.video ||
                        discarded_end_.audio > sent_end_.audio;
-  is_end_due_ = is_end_sent_;
+  if (is_end_sent()) end_state_ = EndState::due;
   send_times_.clear();
   flush_messages();
 }
@@ -73,7 +73,7 @@ std::optional<SourceTime> LeaderStream::get_released_bound() const {
 }
 
 void LeaderStream::send_unit(Unit unit, const ArrivalStamp& arrival) {
-  TRACKSPLIT_CHECK(!is_end_sent_);
+  TRACKSPLIT_CHECK(!is_end_sent());
   if (unit.source == Source::video) sample_frame(FramePoint::ingest_received, key_.channel, unit.timestamp);
   unit_times_[unit.source].push_back({unit.sequence, runtime_.now(), unit.timestamp, arrival});
   if (runtime_.now() < backlog_deadline_) backlog_end_[unit.source] = unit_times_[unit.source].back();
@@ -116,7 +116,7 @@ void LeaderStream::report_suspension(std::string reason) {
 
 void LeaderStream::send_end(std::string reason) {
   end_reason_ = std::move(reason);
-  is_end_sent_ = is_end_due_ = true;
+  end_state_ = EndState::due;
   is_suspension_due_ = is_suspension_due_ || !suspension_reason_.empty();
   flush_messages();
 }
@@ -163,7 +163,10 @@ size_t LeaderStream::send_deferred_units(size_t max_count) {
   }
   if (has_deferred_units()) return count;
   if (std::exchange(is_suspension_due_, false)) send_suspension(discarded_end_, suspension_reason_);
-  if (std::exchange(is_end_due_, false)) link_->send(EndInput{key_, end_reason_});
+  if (end_state_ == EndState::due) {
+    end_state_ = EndState::sent;
+    link_->send(EndInput{key_, end_reason_});
+  }
   return count;
 }
 

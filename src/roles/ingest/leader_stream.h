@@ -79,7 +79,7 @@ class LeaderStream {
   /// Some leader has accepted the session, possibly on an earlier connection.
   bool was_accepted() const { return history_->was_accepted(); }
   bool is_suspended() const { return !suspension_reason_.empty(); }
-  bool is_end_sent() const { return is_end_sent_; }
+  bool is_end_sent() const { return end_state_ != EndState::none; }
   bool has_unacknowledged_units() const { return !window_.empty(); }
   size_t count_unacknowledged_units() const { return window_.size(); }
   bool is_window_full() const {
@@ -87,10 +87,13 @@ class LeaderStream {
   }
   /// There is no leader, or it owes an InputProgress.
   bool is_awaiting_progress() const {
-    return link_ == nullptr || !is_answered_ || !send_times_.empty() || is_end_sent_;
+    return link_ == nullptr || !is_answered_ || !send_times_.empty() || is_end_sent();
   }
 
  private:
+  /// Of the end of the stream. It is due while it waits for a link, or behind the deferred units.
+  enum class EndState : uint8_t { none, due, sent };
+
   struct UnitTime {
     uint64_t sequence = 0;
     Instant time;
@@ -141,11 +144,10 @@ class LeaderStream {
   size_t discarded_size_ = 0;
   std::string suspension_reason_;
   bool is_answered_ = false;
-  bool is_end_sent_ = false;
+  EndState end_state_ = EndState::none;
   std::string end_reason_;
-  /// The messages that wait behind the deferred units.
+  /// The report waits behind the deferred units.
   bool is_suspension_due_ = false;
-  bool is_end_due_ = false;
 };
 
 }  // namespace tracksplit

@@ -13,7 +13,6 @@ constexpr size_t max_request_size = 16 * 1024;
 constexpr size_t unit_header_size = 34;
 /// Acknowledgements that the publisher has not read.
 constexpr size_t max_output_size = 1024 * 1024;
-constexpr int stream_counter_bit_count = 24;
 
 constexpr Duration request_timeout = default_timing.close_timeout;
 constexpr Duration idle_timeout = 6 * default_timing.close_timeout;
@@ -30,16 +29,12 @@ PublisherConnection::PublisherConnection(IngestContext& context, ConnectionId id
                  .on_removal = [this](ChannelId channel) { handle_channel_removal(channel); }}),
       reservation_raiser_(context, rates_, access_,
                           [this](Error cause) {
-                            if (stream_ && !pending_error_) end_stream(std::move(cause));
+                            if (attachment_ && !pending_error_) end_stream(std::move(cause));
                           }),
       state_start_time_(context.runtime.get_observed_time()) {
   connection_->set_max_body_size(max_request_size);
   connection_->set_handlers({.on_frame = [this](const Frame& frame) { handle_frame(frame); },
                              .on_close = [this](const std::string&) { close(); }});
-}
-
-ConnectionId PublisherConnection::get_stream_owner(const StreamKey& key) {
-  return ConnectionId{key.serial >> stream_counter_bit_count};
 }
 
 template <class Message>
@@ -65,7 +60,7 @@ void PublisherConnection::handle_frame(const Frame& frame) {
 void PublisherConnection::handle_message(PublishAsWaitingBackup&& message) {
   backup_.record_declaration(state_ == State::awaiting_request ? std::optional(message.awaited_incarnation)
                                                                : std::nullopt);
-  if (stream_) stream_->record_new_input();
+  if (attachment_) attachment_->stream.record_new_input();
 }
 
 void PublisherConnection::handle_message(PublishRequest&& request) {
@@ -95,50 +90,50 @@ void PublisherConnection::handle_message(PublishRequest&& request) {
 
 void PublisherConnection::handle_message(PublishUnit&& message) {
   if (state_ != State::accepted) throw ProtocolError("received PublishUnit before PublishAccepted was sent");
-  if (stream_->is_end_sent()) throw ProtocolError("received PublishUnit after PublishEnd");
+  if (attachment_->stream.is_end_sent()) throw ProtocolError("received PublishUnit after PublishEnd");
   if (auto error = validator_.validate_fields(message.unit)) return reject_input(std::move(*error));
   if (validator_.is_duplicate(message.unit)) {
     ++context_.counters.duplicate_unit_count;
     return;
   }
   if (reveals_cut(message.unit)) {
-    stream_->settle_before(message.unit);
+    attachment_->stream.settle_before(message.unit);
     PerSource<uint64_t> next_sequence;
     next_sequence[message.unit.source] = message.unit.sequence;
     validator_.advance_to(next_sequence);
-    reopen_stream();
+    attachment_->reopen_stream();
   }
   if (auto error = validator_.append(message.unit)) return reject_input(std::move(*error));
   rates_.add_unit(message.unit, context_.runtime.now());
   ++context_.counters.unit_count;
   context_.counters.payload_byte_count += message.unit.payload.size();
-  if (!stream_->is_awaiting_progress()) outage_monitor_->record_progress();
-  if (pacer_->admit_unit(message.unit)) {
-    stream_->send_unit(std::move(message.unit), stamp_arrival());
-  } else {
-    stream_->discard_unit(message.unit);
-  }
+  attachment_->send_unit(std::move(message.unit), stamp_arrival());
   update_reading();
 }
 
 bool PublisherConnection::reveals_cut(const Unit& unit) const {
   if (request_.settled || !is_resuming() || !validator_.is_initial_skip(unit)) return false;
   const auto& [video, audio] = request_.acknowledged_timestamps;
-  return video || audio || get_generation_number(stream_->get_min_term()) != 0;
+  return video || audio || get_generation_number(attachment_->stream.get_min_term()) != 0;
+}
+
+ReplayRelay& PublisherConnection::get_relay() {
+  if (!attachment_) throw ProtocolError("received a replay without a PublishReplayRequest");
+  return attachment_->relay;
 }
 
 void PublisherConnection::handle_message(PublishReplayUnit&& message) {
   if (auto error = validator_.validate_fields(message.unit)) return reject_input(std::move(*error));
-  relay_.forward_unit({std::move(message.unit), stamp_arrival()}, stream_);
+  get_relay().forward_unit({std::move(message.unit), stamp_arrival()});
 }
 
 void PublisherConnection::handle_message(PublishReplayEnd&& message) {
-  relay_.forward_end(std::move(message), stream_);
+  get_relay().forward_end(std::move(message));
 }
 
 void PublisherConnection::handle_message(PublishEnd&&) {
   if (state_ != State::accepted) throw ProtocolError("received PublishEnd before PublishAccepted was sent");
-  if (!stream_->is_end_sent()) stream_->send_end();
+  if (!attachment_->stream.is_end_sent()) attachment_->stream.send_end();
 }
 
 void PublisherConnection::handle_resolution(const std::variant<ChannelId, Error>& result) {
@@ -159,7 +154,7 @@ void PublisherConnection::handle_channel_removal(ChannelId channel) {
 
 void PublisherConnection::attach_channel(ChannelId channel) {
   // Replacing a stream would drop its unacknowledged units.
-  TRACKSPLIT_CHECK(!stream_ && !is_closed());
+  TRACKSPLIT_CHECK(!attachment_ && !is_closed());
   const ChannelEntry* entry = context_.directory.find_channel(channel);
   conflict_.reset();
   if (entry != nullptr && entry->config) {
@@ -170,14 +165,9 @@ void PublisherConnection::attach_channel(ChannelId channel) {
       return report_conflict();
   }
   set_state(State::awaiting_leader);
-  stream_.emplace(context_.runtime, channel, request_, is_backup(),
-                  context_.histories.get_history(channel, request_.session.id));
-  pacer_.emplace(context_, *stream_, [this](const ChannelSuspension& suspension) { send(suspension); });
-  if (conflict_) stream_->mark_as_probe();
-  context_.connections_by_channel.emplace(channel, id_);
-  context_.leaders.track_channel(channel);
-  outage_monitor_.emplace(context_, *stream_);
-  if (Link* link = context_.leaders.find_leader_link(channel)) handle_leader(*link);
+  attachment_.emplace(context_, id_, channel, request_, is_backup(), *writer_);
+  if (conflict_) attachment_->stream.mark_as_probe();
+  attachment_->open_closed_stream();
 }
 
 void PublisherConnection::report_conflict() {
@@ -186,50 +176,9 @@ void PublisherConnection::report_conflict() {
   close_with_error(*conflict_);
 }
 
-void PublisherConnection::detach_channel() {
-  if (!stream_) return;
-  const bool was_publishing =
-      state_ == State::accepted && context_.directory.find_channel(stream_->get_key().channel) != nullptr;
-  if (was_publishing) context_.rates_by_channel[stream_->get_key().channel] = rates_;
-  stream_->close(true);
-  const size_t erased_count = context_.connections_by_channel.erase({stream_->get_key().channel, id_});
-  TRACKSPLIT_CHECK(erased_count == 1);
-  context_.leaders.untrack_channel(stream_->get_key().channel);
-  outage_monitor_.reset();
-  pacer_.reset();
-  stream_.reset();
-}
-
-void PublisherConnection::handle_leader(Link& link) {
-  ++context_.counters.stream_open_count;
-  const uint64_t counter = ++stream_open_count_ % (uint64_t{1} << stream_counter_bit_count);
-  pacer_->prepare_leader(link.get_peer());
-  stream_->open(link, to_integer(id_) << stream_counter_bit_count | counter);
-}
-
-void PublisherConnection::reopen_stream() {
-  Link* link = stream_->get_link();
-  stream_->close(true);
-  if (link != nullptr) handle_leader(*link);
-}
-
-void PublisherConnection::handle_leader_loss(bool is_link_open) { stream_->close(is_link_open); }
-
-bool PublisherConnection::is_current_stream(const StreamKey& key) const {
-  return stream_ && stream_->get_link() != nullptr && stream_->get_key() == key;
-}
-
-void PublisherConnection::handle_message(const InputProgress& message) {
-  if (!is_current_stream(message.stream)) return;
+void PublisherConnection::handle_reply(const InputProgress& message) {
   const PublishProgress& progress = message.progress;
-  if (!stream_->is_answered()) context_.leaders.confirm_leader(message.stream.channel);
-  pacer_->record_progress();
-  outage_monitor_->record_progress();
   if (request_.settled && message.term != Term{}) send(PublishTerm{message.term});
-  const size_t unacknowledged_count = stream_->count_unacknowledged_units();
-  stream_->apply_progress(message);
-  if (stream_->count_unacknowledged_units() < unacknowledged_count)
-    context_.leaders.confirm_commit(message.stream.channel);
   validator_.advance_to(progress.next_sequence);
 
   if (message.end_cause) end_cause_ = message.end_cause;
@@ -252,7 +201,8 @@ void PublisherConnection::handle_message(const InputProgress& message) {
   } else {
     accept_publisher(message);
   }
-  if (pending_error_ && !stream_->has_unacknowledged_units()) return close_with_error(*pending_error_);
+  if (pending_error_ && !attachment_->stream.has_unacknowledged_units())
+    return close_with_error(*pending_error_);
   if (progress.is_ended) return close();
   update_reading();
 }
@@ -265,49 +215,21 @@ void PublisherConnection::accept_publisher(const InputProgress& message) {
     rates_.continue_from(earlier->second);
   rates_.set_session(request_.session.id);
   send(PublishAccepted{channel, message.progress});
-  if (message.suspension) pacer_->inherit_suspension(*message.suspension);
+  if (message.suspension) attachment_->pacer.inherit_suspension(*message.suspension);
   apply_overload_control();
 }
 
-void PublisherConnection::handle_message(const InputOccupied& message) {
-  if (!is_current_stream(message.stream)) return;
-  stream_->close(false);
-  context_.leaders.confirm_leader(message.stream.channel);
-  outage_monitor_->record_progress();
+void PublisherConnection::handle_reply(const InputOccupied& message) {
   if (!message.may_have_stopped) backup_.record_running_source(context_.runtime.now());
   if (state_ == State::awaiting_takeover && !message.is_takeover_near) return;
   set_state(State::awaiting_takeover);
   backup_.send_waiting(*writer_, message.stream.channel);
 }
 
-void PublisherConnection::handle_message(const ReplayRequest& message) {
-  if (!is_current_stream(message.stream)) return;
-  context_.leaders.confirm_leader(message.stream.channel);
-  outage_monitor_->record_progress();
-  if (!message.is_for_publisher) return;
-  relay_.record_request(message);
-  send(message.range);
-}
-
-void PublisherConnection::handle_message(const ReplayFinished& message) {
-  if (!is_current_stream(message.stream)) return;
-  outage_monitor_->record_progress();
-  reopen_stream();
-}
-
-void PublisherConnection::handle_message(const LogBehind& message) {
-  if (is_current_stream(message.stream)) outage_monitor_->record_log_behind();
-}
-
-void PublisherConnection::handle_message(const CloseStream& message) {
-  if (!is_current_stream(message.stream)) return;
-  stream_->close(false);
-  if (message.error.code == ErrorCode::unavailable) {
-    // Withdrawing the leader closes all streams of the channel, possibly the one that this session waits for.
-    // handle_tick opens this stream again instead.
-    if (message.error.retry_after > 0us && context_.count_connections(message.stream.channel) > 1) return;
+void PublisherConnection::handle_reply(const CloseStream& message) {
+  attachment_->stream.close(false);
+  if (message.error.code == ErrorCode::unavailable)
     return context_.leaders.report_unavailable(message.stream.channel);
-  }
   if (message.error.code == ErrorCode::channel_ended) return handle_channel_end(message.error);
   if (message.error.code == ErrorCode::incarnation_lost)
     return handle_unused_incarnation(message.stream.channel, message.error);
@@ -323,7 +245,8 @@ void PublisherConnection::handle_unused_incarnation(ChannelId channel, const Err
 }
 
 void PublisherConnection::handle_channel_end(const Error& error) {
-  const ChannelEntry* entry = stream_ ? context_.directory.find_channel(stream_->get_key().channel) : nullptr;
+  const ChannelEntry* entry =
+      attachment_ ? context_.directory.find_channel(attachment_->get_channel()) : nullptr;
   if (state_ == State::accepted || is_resuming()) {
     if (entry == nullptr || entry->shed_reason.empty()) return close_with_error(error);
     return close_with_error({.code = ErrorCode::capacity_exhausted, .message = entry->shed_reason});
@@ -345,12 +268,12 @@ void PublisherConnection::handle_tick() {
   if (drain_deadline_ && context_.runtime.get_observed_time() >= *drain_deadline_)
     redirect_publisher("this ingest is draining");
   if (state_ == State::resolving_channel && !is_closed()) resolver_.handle_tick();
-  if (stream_ && stream_->get_link() == nullptr) {
-    if (Link* link = context_.leaders.find_leader_link(stream_->get_key().channel)) handle_leader(*link);
+  if (attachment_) {
+    attachment_->open_closed_stream();
+    attachment_->pacer.report_deferred_units();
   }
-  if (pacer_) pacer_->report_deferred_units();
   if (!is_closed() && state_ != State::accepted) backup_.send_delay_if_due(*writer_, context_.runtime.now());
-  if (stream_) check_leader();
+  if (attachment_) check_leader();
   if (is_publishing() && !pending_error_) check_rates();
   if (!is_closed()) check_state_timeout();
   if (is_closed()) return;
@@ -393,15 +316,15 @@ void PublisherConnection::check_state_timeout() {
 }
 
 void PublisherConnection::report_lateness(Duration iteration_time) {
-  if (is_publishing()) pacer_->report_lateness(iteration_time);
+  if (is_publishing()) attachment_->pacer.report_lateness(iteration_time);
 }
 
 void PublisherConnection::apply_overload_control() {
-  if (is_publishing() && pacer_->apply_overload_control()) update_reading();
+  if (is_publishing() && attachment_->pacer.apply_overload_control()) update_reading();
 }
 
 void PublisherConnection::check_rates() {
-  const ChannelEntry* entry = context_.directory.find_channel(stream_->get_key().channel);
+  const ChannelEntry* entry = context_.directory.find_channel(attachment_->get_channel());
   if (entry != nullptr && entry->config) {
     // An operator or an earlier publisher may have reserved more than this one may send.
     PerSource<SourceRate> allowed = entry->config->request.rates;
@@ -412,19 +335,19 @@ void PublisherConnection::check_rates() {
   if (entry != nullptr && !entry->shed_reason.empty())
     return end_stream({.code = ErrorCode::capacity_exhausted, .message = entry->shed_reason});
   update_reading();
-  reservation_raiser_.raise_if_exceeded(stream_->get_key().channel, request_.channel);
+  reservation_raiser_.raise_if_exceeded(attachment_->get_channel(), request_.channel);
 }
 
 void PublisherConnection::end_stream(Error cause) {
-  if (stream_->is_end_sent()) return;
+  if (attachment_->stream.is_end_sent()) return;
   end_cause_ = std::move(cause);
-  stream_->discard_deferred_units();
-  stream_->send_end(end_cause_->message);
+  attachment_->stream.discard_deferred_units();
+  attachment_->stream.send_end(end_cause_->message);
   update_reading();
 }
 
 void PublisherConnection::check_leader() {
-  const ChannelId channel = stream_->get_key().channel;
+  const ChannelId channel = attachment_->get_channel();
   if (context_.directory.is_channel_removed(channel)) return handle_channel_removal(channel);
   // A request that cannot take the channel over must not cause a takeover of its log either.
   if (conflict_) {
@@ -434,13 +357,13 @@ void PublisherConnection::check_leader() {
     return;
   }
 
-  if (relay_.is_awaited_by(*stream_)) {
+  if (attachment_->relay.is_awaited()) {
     // The answer waits behind units that cannot be read before the replay has ended.
     if (is_reading_paused_)
       return close_with_error({.code = ErrorCode::unavailable, .message = "the leader needs a replay first"});
-    outage_monitor_->record_progress();
+    attachment_->monitor.record_progress();
   }
-  switch (outage_monitor_->check_progress(pacer_->get_backlog())) {
+  switch (attachment_->monitor.check_progress(attachment_->pacer.get_backlog())) {
     case OutageMonitor::Verdict::wait:
       return;
     case OutageMonitor::Verdict::advise_switch:
@@ -481,8 +404,9 @@ void PublisherConnection::set_state(State state) {
 }
 
 void PublisherConnection::update_reading() {
-  const bool should_pause = pending_error_ || end_cause_ || pacer_->should_pause_reading() ||
-                            stream_->is_window_full() || rates_.is_throttled(context_.runtime.now());
+  const bool should_pause = pending_error_ || end_cause_ || attachment_->pacer.should_pause_reading() ||
+                            attachment_->stream.is_window_full() ||
+                            rates_.is_throttled(context_.runtime.now());
   if (std::exchange(is_reading_paused_, should_pause) != should_pause) {
     connection_->set_reading_paused(should_pause);
   }
@@ -490,12 +414,12 @@ void PublisherConnection::update_reading() {
 
 void PublisherConnection::queue_ack(const PublishProgress& progress) {
   // Only the progress that a leader has reported on the current stream is acknowledged.
-  TRACKSPLIT_CHECK(state_ == State::accepted && stream_ && stream_->is_answered());
+  TRACKSPLIT_CHECK(state_ == State::accepted && attachment_ && attachment_->stream.is_answered());
   writer_->queue_ack(progress);
 }
 
 void PublisherConnection::reject_input(Error error) {
-  if (!stream_ || !stream_->has_unacknowledged_units()) return close_with_error(error);
+  if (!attachment_ || !attachment_->stream.has_unacknowledged_units()) return close_with_error(error);
   pending_error_ = std::move(error);
   update_reading();
 }
@@ -512,29 +436,25 @@ void PublisherConnection::close_with_error(const Error& error) {
 }
 
 void PublisherConnection::close() {
-  detach_channel();
+  if (is_publishing() && context_.directory.find_channel(attachment_->get_channel()) != nullptr)
+    context_.rates_by_channel[attachment_->get_channel()] = rates_;
+  if (attachment_) attachment_->stream.close(true);
+  attachment_.reset();
   writer_.reset();
   connection_.reset();
 }
 
 std::optional<PublisherActivity> PublisherConnection::describe_activity() const {
   const bool is_standby = is_backup() && state_ != State::accepted && !is_resuming();
-  if (is_closed() || !stream_ || is_standby || conflict_) return std::nullopt;
-  // One unit of each source is merely on its way.
-  const double waiting_count =
-      static_cast<double>(stream_->count_unacknowledged_units()) - all_sources.size();
-  PublisherActivity activity{.channel = stream_->get_key().channel,
+  if (is_closed() || !attachment_ || is_standby || conflict_) return std::nullopt;
+  PublisherActivity activity{.channel = attachment_->get_channel(),
                              .address = connection_->get_remote_address()};
-  if (stream_->is_awaiting_progress()) {
-    activity.backlog = std::max(
-        outage_monitor_->get_time_without_progress(),
-        std::chrono::duration_cast<Duration>(1s * waiting_count / std::max(stream_->get_unit_rate(), 1.0)));
-  }
+  activity.backlog = attachment_->estimate_backlog();
   // The gateway publishes every encoder as a backup.
   if (is_backup() && context_.options.describe_encoder) {
     EncoderStatus encoder = context_.options.describe_encoder(request_.channel.name);
     // A backlog still tells the coordinator that the cluster, not the encoder, has stopped the output.
-    if (encoder.is_disconnected && !stream_->is_awaiting_progress()) return std::nullopt;
+    if (encoder.is_disconnected && !attachment_->stream.is_awaiting_progress()) return std::nullopt;
     if (!encoder.address.empty()) activity.address = std::move(encoder.address);
     activity.encoder_problem = std::move(encoder.problem);
   }

@@ -1,12 +1,10 @@
 #pragma once
 
 #include "roles/ingest/backup_wait.h"
+#include "roles/ingest/channel_attachment.h"
 #include "roles/ingest/channel_resolver.h"
-#include "roles/ingest/outage_monitor.h"
 #include "roles/ingest/rate_enforcer.h"
-#include "roles/ingest/replay_relay.h"
 #include "roles/ingest/reservation_raiser.h"
-#include "roles/ingest/stream_pacer.h"
 #include "roles/ingest/validation.h"
 
 namespace tracksplit {
@@ -17,18 +15,17 @@ class PublisherConnection {
  public:
   PublisherConnection(IngestContext& context, ConnectionId id, std::unique_ptr<Connection> connection);
 
-  /// The connection that opened the stream with this serial.
-  static ConnectionId get_stream_owner(const StreamKey& key);
+  // These require an attachment to a channel.
+  void handle_leader(Link& link) { attachment_->open_stream(link); }
+  void handle_leader_loss(bool is_link_open) { attachment_->stream.close(is_link_open); }
+  void handle_channel_change() { attachment_->monitor.follow_entry(); }
 
-  void handle_leader(Link& link);
-  void handle_leader_loss(bool is_link_open);
-  void handle_message(const InputProgress& message);
-  void handle_message(const InputOccupied& message);
-  void handle_message(const ReplayRequest& message);
-  void handle_message(const ReplayFinished& message);
-  void handle_message(const LogBehind& message);
-  void handle_message(const CloseStream& message);
-  void handle_channel_change() { outage_monitor_->follow_entry(); }
+  template <class Message>
+  void handle_leader_message(const Message& message) {
+    if (!attachment_ || !attachment_->is_current_stream(message.stream)) return;
+    if constexpr (requires { attachment_->handle_message(message); }) attachment_->handle_message(message);
+    if constexpr (requires { this->handle_reply(message); }) handle_reply(message);
+  }
   /// Sends heartbeats and applies the timeouts.
   void handle_tick();
   /// Closes the connection with `unavailable` and `address`, by default that of any other ingest.
@@ -37,10 +34,10 @@ class PublisherConnection {
   void report_lateness(Duration iteration_time);
   void apply_overload_control();
   std::optional<ChannelRank> find_expired_rank() const {
-    return pacer_ ? pacer_->find_expired_rank() : std::nullopt;
+    return attachment_ ? attachment_->pacer.find_expired_rank() : std::nullopt;
   }
-  void end_suspended_stream() { end_stream(pacer_->make_expiry_error()); }
-  bool is_limited_by_ingest() const { return pacer_ && pacer_->is_limited_by_ingest(); }
+  void end_suspended_stream() { end_stream(attachment_->pacer.make_expiry_error()); }
+  bool is_limited_by_ingest() const { return attachment_ && attachment_->pacer.is_limited_by_ingest(); }
 
   /// Sends ServerBusy or a heartbeat if one is due. It only sends, so it may interrupt an iteration.
   void send_heartbeat();
@@ -74,18 +71,19 @@ class PublisherConnection {
   void handle_message(PublishReplayEnd&& message);
   void handle_message(Heartbeat&&) { can_switch_ |= state_ == State::awaiting_request; }
 
+  void handle_reply(const InputProgress& message);
+  void handle_reply(const InputOccupied& message);
+  void handle_reply(const CloseStream& message);
+
   void handle_resolution(const std::variant<ChannelId, Error>& result);
   void attach_channel(ChannelId channel);
-  void detach_channel();
-  /// Opens the stream again at its current leader.
-  void reopen_stream();
   /// True if `unit` shows that the log has lost units of a publisher which does not send SettledInput.
   bool reveals_cut(const Unit& unit) const;
   ArrivalStamp stamp_arrival() { return {context_.clocks.read_own_clock(), access_.is_delay_enforced()}; }
+  ReplayRelay& get_relay();
   void report_conflict();
-  bool is_current_stream(const StreamKey& key) const;
   bool is_resuming() const { return request_.session.resumed_incarnation != ChannelId::none; }
-  bool is_publishing() const { return stream_ && state_ == State::accepted; }
+  bool is_publishing() const { return attachment_ && state_ == State::accepted; }
   bool has_awaited_incarnation() const { return backup_.get_awaited_incarnation() != ChannelId::none; }
   void accept_publisher(const InputProgress& message);
   /// See check_awaited_broadcast.
@@ -125,12 +123,8 @@ class PublisherConnection {
   std::optional<Error> conflict_;
   UnitValidator validator_;
   RateEnforcer rates_;
-  /// These three are set while the connection is attached to an incarnation.
-  std::optional<LeaderStream> stream_;
-  std::optional<StreamPacer> pacer_;
-  std::optional<OutageMonitor> outage_monitor_;
-  ReplayRelay relay_;
-  uint32_t stream_open_count_ = 0;
+  /// Set from the resolution of the channel until the close.
+  std::optional<ChannelAttachment> attachment_;
   ChannelResolver resolver_;
   ReservationRaiser reservation_raiser_;
   std::optional<Error> pending_error_;

@@ -31,9 +31,7 @@ InputStream::InputStream(Runtime& runtime, ChannelId channel, Term term, const M
 InputStream::~InputStream() {
   const Error error{ErrorCode::unavailable, "the channel leader has changed"};
   disconnect_ingest(error);
-  for (const PendingTakeover& takeover : pending_takeovers_)
-    takeover.link->send(CloseStream{takeover.request.stream, error});
-  for (const DeferredStream& deferred : deferred_streams_) deferred.route.close(error);
+  waiting_.refuse_streams(error);
 }
 
 void InputStream::close_previous_stream() {
@@ -53,15 +51,15 @@ void InputStream::handle_message(Link& link, const OpenInput& message) {
       message.session.id != input_.session_id && message.session.resumed_incarnation == ChannelId::none;
   const bool replaces_sender = is_new && publisher_ && units_.has_logged_unit() && !message.is_backup;
   if (!replaces_sender && !(is_new && replay_.awaits_offers()) &&
-      (pending_takeovers_.empty() || message.session.id == input_.session_id))
+      (!waiting_.has_delayed_stream() || message.session.id == input_.session_id))
     return open_input(link, message);
-  pending_takeovers_.push_back(
-      {&link, message, runtime_.now() + default_timing.heartbeat_interval + link.get_round_trip_time()});
+  waiting_.delay_stream(link, message,
+                        runtime_.now() + default_timing.heartbeat_interval + link.get_round_trip_time());
 }
 
 void InputStream::open_input(Link& link, const OpenInput& request) {
-  const Route route{&link, request.stream};
-  if (replay_.is_active()) return deferred_streams_.push_back({route, request.session.id});
+  const InputRoute route{&link, request.stream};
+  if (replay_.is_active()) return waiting_.defer_stream(route, request.session.id);
   const auto decision = decide_opening(request, input_,
                                        {.channel = log_.channel,
                                         .highest_attempt = highest_attempt_,
@@ -120,22 +118,19 @@ void InputStream::handle_message(Link& link, const ReplayOffer& message) {
   replay_.handle_message(link, message);
   if (!replay_.is_active() || !publisher_) return;
   close_previous_stream();
-  deferred_streams_.push_back({std::exchange(publisher_, std::nullopt)->route, input_.session_id});
+  waiting_.defer_stream(std::exchange(publisher_, std::nullopt)->route, input_.session_id);
 }
 
 void InputStream::continue_replay() {
   const uint64_t session_id = input_.session_id;
   replay_.log_ready_sessions([&](uint64_t replayed_id) {
-    return is_end_deferred_ || std::ranges::any_of(deferred_streams_, [&](const DeferredStream& deferred) {
-             return deferred.session_id != replayed_id;
-           });
+    return is_end_deferred_ || waiting_.has_other_deferred_session(replayed_id);
   });
   if (input_.session_id != session_id) highest_attempt_ = 0;
   if (replay_.is_active()) return;
   // The session has not stopped, but waited for this leader.
   backups_.restart_policy(runtime_.get_observed_time());
-  for (const DeferredStream& deferred : std::exchange(deferred_streams_, {}))
-    deferred.route.link->send(ReplayFinished{deferred.route.stream});
+  waiting_.release_deferred_streams();
 }
 
 bool InputStream::accept_input(const Link& link, const StreamKey& stream) {
@@ -174,27 +169,15 @@ void InputStream::handle_message(Link& link, const EndInput& message) {
   if (!message.reason.empty()) end_reason_ = message.reason;
 }
 
-void InputStream::close(const Link& link, const StreamKey& stream) {
-  if (is_current(link, stream)) publisher_.reset();
+void InputStream::close(const Link& link, const std::optional<StreamKey>& stream) {
+  if (previous_ && previous_->route.matches(link, stream)) previous_.reset();
+  if (publisher_ && publisher_->route.matches(link, stream)) publisher_.reset();
   replay_.close(link, stream);
-  std::erase_if(deferred_streams_,
-                [&](const DeferredStream& deferred) { return deferred.route.matches(link, stream); });
-  std::erase_if(pending_takeovers_, [&](const PendingTakeover& takeover) {
-    return takeover.link == &link && takeover.request.stream == stream;
-  });
-}
-
-void InputStream::close_all(const Link& link) {
-  replay_.close(link, std::nullopt);
-  std::erase_if(deferred_streams_,
-                [&](const DeferredStream& deferred) { return deferred.route.link == &link; });
-  if (previous_ && previous_->route.link == &link) previous_.reset();
-  if (publisher_ && publisher_->route.link == &link) publisher_.reset();
-  std::erase_if(pending_takeovers_, [&](const PendingTakeover& takeover) { return takeover.link == &link; });
+  waiting_.remove_streams(link, stream);
 }
 
 void InputStream::admit_units() {
-  if (replay_.is_active() || !deferred_streams_.empty()) continue_replay();
+  if (replay_.is_active() || waiting_.has_deferred_stream()) continue_replay();
   if (!publisher_ || input_.is_ended) return;
   const LogIndex next_index = log_.state.get_next_index();
   InputQueue& queue = publisher_->queue;
@@ -234,10 +217,9 @@ void InputStream::acknowledge_units(LogIndex commit_index, const std::function<b
 }
 
 void InputStream::handle_tick() {
-  for (; !pending_takeovers_.empty() && runtime_.now() >= pending_takeovers_.front().deadline &&
-         !replay_.awaits_offers();
-       pending_takeovers_.pop_front())
-    open_input(*pending_takeovers_.front().link, pending_takeovers_.front().request);
+  while (const auto delayed =
+             replay_.awaits_offers() ? std::nullopt : waiting_.take_due_stream(runtime_.now()))
+    open_input(*delayed->route.link, delayed->request);
   if (previous_ && (!publisher_ || runtime_.now() >= previous_->deadline)) close_previous_stream();
   check_pause();
 }

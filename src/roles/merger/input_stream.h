@@ -1,12 +1,11 @@
 #pragma once
 
-#include <deque>
-
 #include "roles/merger/backup_tracker.h"
 #include "roles/merger/input_replay.h"
 #include "roles/merger/pause_timer.h"
 #include "roles/merger/progress_reporter.h"
 #include "roles/merger/unit_logger.h"
+#include "roles/merger/waiting_streams.h"
 
 namespace tracksplit {
 
@@ -30,8 +29,9 @@ class InputStream {
   void handle_message(Link& link, const SuspendInput& message);
   void handle_message(Link& link, const InputDeferred& message);
   void handle_message(Link& link, const EndInput& message);
-  void close(const Link& link, const StreamKey& stream);
-  void close_all(const Link& link);
+  /// Without `stream`, it closes all streams of `link`.
+  void close(const Link& link, const std::optional<StreamKey>& stream);
+  void close_all(const Link& link) { close(link, std::nullopt); }
 
   /// Logs the waiting units that the pacers allow.
   void admit_units();
@@ -57,20 +57,10 @@ class InputStream {
   }
 
  private:
-  /// One stream on one link.
-  struct Route {
-    Link* link = nullptr;
-    StreamKey stream;
-
-    bool matches(const Link& other_link, const StreamKey& other_stream) const {
-      return link == &other_link && stream == other_stream;
-    }
-    void close(Error error) const { link->send(CloseStream{stream, std::move(error)}); }
-  };
   struct Publisher {
     enum class State : uint8_t { sending, ending };
 
-    Route route;
+    InputRoute route;
     bool is_backup = false;
     InputQueue queue;
     ProgressReporter progress;
@@ -78,19 +68,8 @@ class InputStream {
   };
   /// An earlier connection of the current session.
   struct PreviousStream {
-    Route route;
+    InputRoute route;
     Instant deadline;
-  };
-  /// A request that would replace a publisher which is sending.
-  struct PendingTakeover {
-    Link* link = nullptr;
-    OpenInput request;
-    Instant deadline;
-  };
-  /// A stream that is opened again after the replay.
-  struct DeferredStream {
-    Route route;
-    uint64_t session_id = 0;
   };
   /// From the ChannelEntry.
   struct EntryState {
@@ -127,7 +106,7 @@ class InputStream {
   GapLogger gaps_{log_, timeline_};
   UnitLogger units_{log_, timeline_, gaps_};
   InputReplay replay_;
-  std::vector<DeferredStream> deferred_streams_;
+  WaitingStreams waiting_;
   /// end_stream waits for the replay.
   bool is_end_deferred_ = false;
   BackupTracker backups_;
@@ -136,7 +115,6 @@ class InputStream {
   std::optional<Publisher> publisher_;
   /// Its units are admitted until `publisher_` sends one, so that a change of ingest causes no pause.
   std::optional<PreviousStream> previous_;
-  std::deque<PendingTakeover> pending_takeovers_;
   uint32_t highest_attempt_ = 0;
   /// Set if the cluster ends the stream for a cause that the publisher must learn.
   std::optional<Error> end_cause_;

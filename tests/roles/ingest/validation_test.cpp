@@ -48,6 +48,25 @@ class IngestValidationTest : public FakeClusterTest {
   std::deque<RawClient> clients;
 };
 
+TEST_F(IngestValidationTest, ReplayWithoutARequestIsRefused) {
+  for (const RawClient* client : {&open_channel("news"), &connect_client()}) {
+    client->connection->send(PublishReplayEnd{});
+    expect_error(*client, ErrorCode::malformed_message, "without a PublishReplayRequest");
+  }
+}
+
+TEST_F(IngestValidationTest, SettledInputOutOfRangeIsRefused) {
+  const std::pair<SettledInput, const char*> cases[] = {
+      {{.end_sequence = {UINT64_MAX, 0}}, "settled.end_sequence"},
+      {{.timestamp_offset = Duration::max()}, "settled.timestamp_offset"}};
+  for (const auto& [settled, expected] : cases) {
+    const RawClient& client = connect_client();
+    client.connection->send(
+        PublishRequest{.channel = make_request(), .session = {.id = 7}, .settled = settled});
+    expect_error(client, ErrorCode::invalid_request, expected);
+  }
+}
+
 TEST_F(IngestValidationTest, ExcessBytesWithoutCapacityAreRefusedAfterEarlierUnitsAreAcknowledged) {
   const RawClient& client = open_channel("news");
   state.admission_refusal = {ErrorCode::capacity_exhausted, "merger disk exhausted", 5s};

@@ -332,7 +332,7 @@ TEST_F(PausedInputTest, AudioPassesAFrameWithALongDuration) {
 TEST_F(PausedInputTest, RequestWhoseStreamClosesAtOnceReplacesNobody) {
   send_frame(0s, unit_flags::keyframe);
   input->handle_message(link, OpenInput{.stream = {.serial = 1}, .session = {.id = 2}});
-  input->close(link, {.serial = 1});
+  input->close(link, StreamKey{.serial = 1});
   tick_for(200ms);
   EXPECT_EQ(get_input().session_id, 1);
   input->handle_message(link, OpenInput{.stream = {.serial = 2}, .session = {.id = 3}});

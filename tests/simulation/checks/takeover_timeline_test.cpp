@@ -261,6 +261,17 @@ TEST_F(TakeoverTimelineTest, SessionKeepsItsOffsetIfTheBackupIsNotCutOff) {
   EXPECT_EQ(expect_continuation().progress.timestamp_offset, 0s);
 }
 
+TEST_F(TakeoverTimelineTest, SessionWithoutAReplayContinuesIfEveryCopyOfItsUnitsIsLost) {
+  publish_first_session();
+  kill_mergers(3);
+  for (SimulatedNode* ingest : get_cluster().list_nodes(Role::ingest)) {
+    SimulatedCluster::kill_node(*ingest);
+    get_cluster().start_node(*ingest);
+  }
+  run_for(200ms);
+  EXPECT_EQ(expect_continuation().progress.timestamp_offset, 0s);
+}
+
 TEST_F(TakeoverTimelineTest, SessionCannotGoBackInTime) {
   publish_first_session();
   kill_mergers(2);

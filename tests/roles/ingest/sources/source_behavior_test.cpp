@@ -4,7 +4,6 @@
 
 #include "client/publisher.h"
 #include "client/viewer.h"
-#include "known_issues/expected_failure.h"
 #include "roles/coordinator/pipelines/builtin_pipelines.h"
 #include "simulation/cluster/simulated_cluster.h"
 
@@ -73,9 +72,14 @@ struct Encoder {
   PeriodicTimer timer;
 };
 
+const Directory& get_directory(SimulatedCluster& cluster) {
+  return *cluster.list_nodes(Role::ingest).front()->process->directory;
+}
+
 struct Recording {
-  Recording(Runtime& runtime, SimulatedCluster& cluster, const std::string& name)
-      : viewer(runtime,
+  Recording(Runtime& runtime, SimulatedCluster& source_cluster, const std::string& name)
+      : cluster(source_cluster),
+        viewer(runtime,
                {.addresses = cluster.list_client_addresses(Role::edge),
                 .channel = name,
                 .language = "fr",
@@ -105,9 +109,14 @@ struct Recording {
     EXPECT_FALSE(unit.has_flag(unit_flags::fallback));
     repeated_count += unit.has_flag(unit_flags::repeated) ? 1 : 0;
     EXPECT_GT(unit.timestamp, std::exchange(last_timestamps[unit.source], unit.timestamp));
-    EXPECT_TRUE(keys.emplace(viewer.get_cursor()->incarnation, unit.source, unit.duration_us).second);
+    // A cut gives the cursor an id that has no entry.
+    const ChannelId id = viewer.get_cursor()->incarnation;
+    if (id != incarnation && get_directory(cluster).find_channel(id) != nullptr) incarnation = id;
+    EXPECT_TRUE(keys.emplace(incarnation, unit.source, unit.duration_us).second);
   }
 
+  SimulatedCluster& cluster;
+  ChannelId incarnation = ChannelId::none;
   std::set<UnitKey> keys;
   PerSource<std::optional<SourceTime>> last_timestamps;
   std::optional<Instant> last_bundle_time;
@@ -136,6 +145,13 @@ class SourceBehaviorTest : public testing::Test {
   void expect_exactly_acknowledged_units() {
     finish_stream(*encoder);
     EXPECT_THAT(recording->keys, testing::ContainerEq(encoder->keys[UnitOutcome::acknowledged]));
+  }
+
+  /// The log has been taken over, and the publisher has noticed nothing.
+  void expect_takeover(ChannelId first_incarnation) {
+    EXPECT_FALSE(get_directory(cluster).find_channel(first_incarnation)->generations.empty());
+    EXPECT_EQ(encoder->incarnation, first_incarnation);
+    EXPECT_THAT(encoder->keys[UnitOutcome::unknown], IsEmpty());
   }
 
   static SimulatedClusterOptions make_options() {
@@ -305,24 +321,16 @@ TEST_F(SourceBehaviorTest, BacklogSlowsOnlyItsOwnPublisher) {
   EXPECT_LT(bystander_recording.max_gap, 100ms);
 }
 
-TEST_F(SourceBehaviorTest, LogWithoutQuorumIsReplacedByNewIncarnation) {
+TEST_F(SourceBehaviorTest, LogWithoutQuorumIsTakenOver) {
   simulation.run_for(3s);
   const ChannelId first_incarnation = encoder->incarnation;
   const Directory& directory = *cluster.list_nodes(Role::ingest).front()->process->directory;
   const std::vector<NodeId> replicas = directory.find_channel(first_incarnation)->replicas;
   for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*cluster.find_node(replicas[index]));
   simulation.run_for(15s);
-  finish_stream(*encoder);
-
-  EXPECT_GT(encoder->incarnation, first_incarnation);
-  EXPECT_FALSE(encoder->keys[UnitOutcome::unknown].empty());
-  const auto select_new_units = [&](std::set<UnitKey> keys) {
-    std::erase_if(keys, [&](const UnitKey& key) { return std::get<ChannelId>(key) == first_incarnation; });
-    return keys;
-  };
-  EXPECT_EQ(select_new_units(recording->keys), select_new_units(encoder->keys[UnitOutcome::acknowledged]));
-  EXPECT_TRUE(std::ranges::includes(recording->keys, encoder->keys[UnitOutcome::acknowledged]));
-  EXPECT_LT(recording->max_gap, 7s);
+  expect_takeover(first_incarnation);
+  expect_exactly_acknowledged_units();
+  EXPECT_LT(recording->max_gap, 500ms);
 }
 
 TEST_F(SourceBehaviorTest, VideoThatStopsJustBeforeALostQuorumDoesNotStallTheAudio) {
@@ -335,11 +343,11 @@ TEST_F(SourceBehaviorTest, VideoThatStopsJustBeforeALostQuorumDoesNotStallTheAud
   for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*cluster.find_node(replicas[index]));
   recording->max_gap = {};
   simulation.run_for(6s);
-  EXPECT_GT(encoder->incarnation, first_incarnation);
+  expect_takeover(first_incarnation);
   EXPECT_LT(recording->max_gap / 1ms, 2000);
 }
 
-TEST_F(SourceBehaviorTest, PausedVideoDoesNotDelayTheAudioOfANewIncarnation) {
+TEST_F(SourceBehaviorTest, PausedVideoDoesNotDelayTheAudioAfterATakeover) {
   simulation.run_for(3s);
   encoder->is_silent.video = true;
   simulation.run_for(4s);
@@ -353,7 +361,7 @@ TEST_F(SourceBehaviorTest, PausedVideoDoesNotDelayTheAudioOfANewIncarnation) {
   simulation.run_for(2s);
   finish_stream(*encoder);
 
-  EXPECT_GT(encoder->incarnation, first_incarnation);
+  expect_takeover(first_incarnation);
   EXPECT_LT(recording->max_gap / 1ms, 2000);
   EXPECT_THAT(encoder->rejection_counts, IsEmpty());
 }
@@ -377,10 +385,10 @@ class SilenceDuringLagTest : public SourceBehaviorTest {
     simulation.run_for(lag_duration);
     for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*cluster.find_node(replicas[index]));
     simulation.run_for(5s);
-    EXPECT_GT(encoder->incarnation, first_incarnation);
-    return std::ranges::count_if(encoder->keys[UnitOutcome::acknowledged], [&](const UnitKey& key) {
-      return std::get<ChannelId>(key) == first_incarnation && !recording->keys.contains(key);
-    });
+    expect_takeover(first_incarnation);
+    finish_stream(*encoder);
+    return std::ranges::count_if(encoder->keys[UnitOutcome::acknowledged],
+                                 [&](const UnitKey& key) { return !recording->keys.contains(key); });
   }
 };
 
@@ -393,10 +401,7 @@ TEST_F(SilenceDuringLagTest, ViewerGetsEveryUnitIfTheVideoWasSilentBefore) {
 
 TEST_F(SilenceDuringLagTest, ViewerGetsEveryUnitIfTheVideoFallsSilent) {
   simulation.run_for(3s);
-  constexpr Duration lag_duration = 2s;
-  const size_t skipped_count = count_skipped_units(lag_duration);
-  ASSERT_LE(skipped_count, lag_duration / unit_interval);
-  EXPECT_KNOWN_ISSUE(skipped_count > 0) << "the viewer has skipped unit_count=" << skipped_count;
+  EXPECT_EQ(count_skipped_units(2s), 0);
 }
 
 }  // namespace
