@@ -11,14 +11,17 @@ std::vector<NodeId> list_other_holders(const ReplicaEnvironment& environment, co
   return holders;
 }
 
-void Backfill::request_next_chunk(bool is_urgent) {
+void Backfill::request_next_chunk(bool is_leader) {
+  // After a takeover, these entries restore a quorum or end the viewers' gap, so no budget applies.
+  const bool is_critical = log_.lacks_entries_before_takeover() && (is_leader || !log_.has_head());
+  const bool is_urgent = is_leader || is_critical;
   const Instant now = environment_.now;
   if (now < next_request_time_ && environment_.is_up(holder_)) return;
   slot_ = nullptr;
   // One unsynced chunk per channel bounds what history adds to a commit of live entries.
   if (log_.has_unsynced_history()) return;
   WorkBudget& budget = environment_.work_budget;
-  if (std::exchange(fetch_, nullptr) != nullptr && budget.is_contended()) return;
+  if (std::exchange(fetch_, nullptr) != nullptr && budget.is_contended() && !is_critical) return;
   if (environment_.is_copying_head() && !is_urgent) return;
   next_request_time_ = now + environment_.timing.get_fast_retry_delay();
 
@@ -54,8 +57,8 @@ void Backfill::request_next_chunk(bool is_urgent) {
     if (!environment_.is_up(node) || (is_absent(node) && now < next_absent_request_time_)) continue;
     slot_ = environment_.transfer_slots.acquire_slot(node, transfer);
     if (slot_ == nullptr) continue;
-    fetch_ = budget.try_fetch_chunk(transfer == Transfer::needed_history);
-    if (fetch_ == nullptr) {
+    if (!is_critical) fetch_ = budget.try_fetch_chunk(transfer == Transfer::needed_history);
+    if (!is_critical && fetch_ == nullptr) {
       slot_ = nullptr;
       return;
     }

@@ -18,7 +18,7 @@ class Backfill {
       : environment_(environment), log_(log), placement_(placement) {}
 
   /// Sends the next request if one is due. Call it while the log's history is missing.
-  void request_next_chunk(bool is_urgent);
+  void request_next_chunk(bool is_leader);
   void handle_reply(NodeId peer, const HistoryReply& reply);
 
  private:

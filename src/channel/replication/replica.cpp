@@ -68,7 +68,7 @@ void Replica::send_append_reply(NodeId peer, AppendReply reply) {
   reply.channel = log_.get_channel();
   reply.term = get_term();
   if (!is_recovering() && !environment_.is_draining && !environment_.is_store_congested &&
-      (!log_.get_state().is_history_missing || log_.has_head())) {
+      !log_.lacks_entries_before_takeover()) {
     reply.cut_off_mask = environment_.suspected_cut_off_mask;
     reply.can_lead = reply.cut_off_mask == 0;
   }

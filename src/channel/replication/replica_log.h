@@ -58,6 +58,8 @@ class ReplicaLog {
   bool has_head() const {
     return find_checkpoint(std::numeric_limits<BundleIndex>::max(), get_last_index()).has_value();
   }
+  /// The log began shortly before a takeover, and lacks entries that the viewers may need to resume after it.
+  bool lacks_entries_before_takeover() const;
   bool is_head_damaged() const { return !damage_.empty() && damage_.back().last_index > find_head_base(); }
   bool has_stream_end() const {
     return !outline_.get_checkpoints().empty() && outline_.get_checkpoints().back().value.has_stream_end;

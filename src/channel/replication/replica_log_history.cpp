@@ -34,6 +34,16 @@ void ReplicaLog::skip_to(LogBase base) {
   pending_writes_.push_back({written_index_, state_write_count_});
 }
 
+bool ReplicaLog::lacks_entries_before_takeover() const {
+  if (!is_history_pending() || get_generation_number(state_.base.last_removed.term) == get_generation())
+    return false;
+  const auto& checkpoints = outline_.get_checkpoints();
+  const auto first = std::ranges::find_if(
+      checkpoints, [&](const auto& item) { return item.value.replay_from > get_base_index(); });
+  return first == checkpoints.end() ||
+         checkpoints.back().value.output_time - first->value.output_time < min_replay_duration;
+}
+
 const LogOutline* ReplicaLog::find_outline(EntryId entry) const {
   const auto has_entry = [&](const LogOutline& outline, LogIndex last_index) {
     return outline.get_base_index() < entry.index && entry.index <= last_index &&
