@@ -32,6 +32,8 @@ Only the chosen one was built. [A model](takeover-model.md) corrected the protoc
   was 3.5 MB for each of two voters, on a link of 6 MB/s. The coordinator took the 1.3 s without a commit for a failure and started again, and viewers stalled for 3.1 to 3.5 s in 3 of 300 `double_failures` seeds.
   New voters now start at the survivor's commit index, fetch the head with the history, and cannot lead until they have it. All of 400 seeds then passed. If the leader fails in between, the next takeover has no
   survivor, as it would have had in the middle of the copy.
+- **The head then came as background work.** A recovery leader that lacked half of a processor pool handed over after 190 ms, to a voter that fetched the entries for the viewers' splice at one chunk a second:
+  gaps of 2.1 to 5.9 s in 4 of 1,000 seeds. A voter now accepts no handover while it lacks the 5 s before the takeover, and the head, or a leader's lack of those 5 s, is fetched without a budget.
 - **A damaged entry in the only copy** made every recovery leader resign, and the channel never continued. The recovery leader now reads the head before it appends its record, and cuts before an entry that no
   reachable node can repair.
 - **Epochs fall across a cut.** A majority that is cut off moves its tracks to the processors on its side. The new generation resumes the leases that its copy names, which are older: 20 of 74 `double_failures` seeds.
@@ -44,6 +46,9 @@ Only the chosen one was built. [A model](takeover-model.md) corrected the protoc
   | Resume only if the processor has lost its leader by a reset | It narrows the window, but proves nothing |
 
   The order that holds is that of the pair of the incarnation and the epoch, as it was with successors. Unlike then, a processor that the old side has fenced can deliver the units after a cut.
+
+At 600 nodes, a zone's loss congested the links, and 64 takeovers cut logs that still had two running replicas. The seal had waited a fixed 250 ms. It now waits 2 s for a holder whose link is up, and its timeouts
+grow with the network's delay. That was not measured again at that size.
 
 ## Not solved
 

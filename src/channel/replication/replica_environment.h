@@ -65,6 +65,8 @@ struct ReplicaEnvironment {
   std::function<bool(NodeId)> is_avoided = [](NodeId) { return false; };
   /// Does not advance while the node is stalled, so that its own pause causes no timeout of a peer.
   Instant now;
+  /// LinkPool::get_network_delay().
+  Duration network_delay{};
   bool is_store_congested = false;
   bool is_low_on_space = false;
   bool is_draining = false;

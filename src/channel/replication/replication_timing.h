@@ -19,7 +19,7 @@ struct ReplicationTiming {
   constexpr Duration get_fast_retry_delay() const { return links.get_min_jitter(); }
   constexpr Duration get_slow_retry_delay() const { return 3 * links.heartbeat_interval; }
   constexpr Duration get_reply_timeout() const { return links.get_reply_timeout(); }
-  /// For how long a takeover that may cut the log awaits the nodes that seem to be running.
+  /// For how long a takeover that may cut the log awaits a confirmation, or a node without a link.
   constexpr Duration get_seal_timeout() const { return links.silence_timeout; }
   constexpr Duration get_stall_timeout() const { return links.get_stall_timeout(); }
   /// Covers the disk syncs of an election. It grows while elections fail, so that slow disks can finish one.

@@ -22,7 +22,7 @@ Takeover::Takeover(ReplicaEnvironment& environment, ReplicaLog& log, const Place
       log_(log),
       placement_(placement),
       generation_(placement.generations.back()),
-      answer_deadline_(environment.now + environment.timing.get_seal_timeout()) {
+      start_time_(environment.now) {
   handle_tick();
 }
 
@@ -136,25 +136,36 @@ bool Takeover::is_lossless(const NodePredicate& is_counted) const {
   });
 }
 
+bool Takeover::has_elapsed(Instant start_time, Duration timeout) const {
+  constexpr int crossing_count = 4;
+  return environment_.now - start_time >= timeout + crossing_count * environment_.network_delay;
+}
+
+// A cut without a running holder can lose units and history that a little more time would have saved.
+bool Takeover::is_answer_expected(NodeId node) const {
+  if (answers_.contains(node) || contains_node(generation_.silent_mergers, node)) return false;
+  const PeerState peer = environment_.get_peer_state(node);
+  const ReplicationTiming& timing = environment_.timing;
+  return !has_elapsed(start_time_, peer.is_up && peer.can_reply ? timing.links.get_operation_timeout()
+                                                                : timing.get_seal_timeout());
+}
+
 bool Takeover::may_cut() const {
-  const bool is_overdue = environment_.now >= answer_deadline_;
   const std::vector<NodeId> holders = list_holders();
-  const auto has_answered = [&](NodeId node) { return answers_.contains(node); };
-  const bool awaits_answer = !is_overdue && !std::ranges::all_of(holders, [&](NodeId node) {
-    return has_answered(node) || contains_node(generation_.silent_mergers, node);
-  });
-  if (awaits_answer || is_ingest_sealed_) return !awaits_answer;
-  if (generation_.ingest != NodeId::none && !is_overdue) return false;
+  if (std::ranges::any_of(holders, [this](NodeId node) { return is_answer_expected(node); })) return false;
+  if (is_ingest_sealed_) return true;
+  if (generation_.ingest != NodeId::none && !has_elapsed(start_time_, environment_.timing.get_seal_timeout()))
+    return false;
   // Nothing could replay what a cut loses, so no missing node may hold a further unit.
   const NodeId source = choose_source();
   return (source != NodeId::none && answers_.at(source).has_stream_end && !unreadable_index_) ||
-         std::ranges::all_of(holders, has_answered);
+         std::ranges::all_of(holders, [this](NodeId node) { return answers_.contains(node); });
 }
 
 void Takeover::advance_phase() {
   if (find_adoption() != nullptr || !answers_.contains(environment_.self)) return;
   if (const auto* fetching = std::get_if<Fetching>(&phase_)) {
-    if (environment_.now < fetching->deadline) return;
+    if (!has_elapsed(fetching->request_time, environment_.timing.get_reply_timeout())) return;
     // The source is asked again, and counts again if it answers.
     answers_.erase(fetching->source);
     // What was fetched may have replaced the head of the local log.
@@ -165,7 +176,7 @@ void Takeover::advance_phase() {
   if (const auto* confirming = std::get_if<Confirming>(&phase_)) {
     if (is_lossless([&](NodeId node) { return confirming->confirmed_nodes.contains(node); }))
       return start_fetch(true);
-    if (environment_.now < confirming->deadline) return;
+    if (!has_elapsed(confirming->start_time, environment_.timing.get_seal_timeout())) return;
     if (may_cut()) return start_fetch(false);
     // Slow disks can still confirm, so only a further answer is a reason to start again.
     if (confirming->nodes.size() == answers_.size()) return;
@@ -174,7 +185,7 @@ void Takeover::advance_phase() {
   if (is_lossless([&](NodeId node) { return answers_.contains(node); })) {
     ++round_;
     auto& confirming = phase_.emplace<Confirming>();
-    confirming.deadline = environment_.now + environment_.timing.get_seal_timeout();
+    confirming.start_time = environment_.now;
     for (const auto& [node, answer] : answers_) confirming.nodes.insert(node);
     for (const NodeId node : confirming.nodes) send_seal(node);
   } else if (may_cut()) {
@@ -194,7 +205,7 @@ void Takeover::start_fetch(bool is_lossless) {
 
 void Takeover::send_fetch(EntryId position) {
   auto& fetching = std::get<Fetching>(phase_);
-  fetching.deadline = environment_.now + environment_.timing.get_reply_timeout();
+  fetching.request_time = environment_.now;
   environment_.send(fetching.source,
                     RecoveryFetch{log_.get_channel(), to_integer(generation_.term), position});
 }

@@ -46,12 +46,12 @@ class Takeover {
   struct Confirming {
     std::set<NodeId> nodes;
     std::set<NodeId> confirmed_nodes;
-    Instant deadline;
+    Instant start_time;
   };
   struct Fetching {
     NodeId source = NodeId::none;
     bool is_lossless = false;
-    Instant deadline;
+    Instant request_time;
   };
   using NodePredicate = std::function<bool(NodeId)>;
 
@@ -65,6 +65,10 @@ class Takeover {
   /// The number and the voters of each generation that may have committed an entry which no answer has.
   std::vector<std::pair<uint32_t, Membership>> list_open_generations() const;
   bool is_lossless(const NodePredicate& is_counted) const;
+  /// `timeout` grows with the delay of this node's network.
+  bool has_elapsed(Instant start_time, Duration timeout) const;
+  /// Whether a cut waits for the first answer of `node`.
+  bool is_answer_expected(NodeId node) const;
   bool may_cut() const;
   void start_fetch(bool is_lossless);
   void send_fetch(EntryId position);
@@ -82,8 +86,7 @@ class Takeover {
   std::optional<LogIndex> unreadable_index_;
   bool is_ingest_sealed_ = false;
   std::optional<SourceTime> released_bound_;
-  /// From then on, a takeover that may cut the log awaits no answer.
-  Instant answer_deadline_;
+  const Instant start_time_;
   Instant next_request_time_;
 };
 

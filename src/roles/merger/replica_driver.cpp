@@ -7,10 +7,11 @@ void ReplicaDriver::update_inputs() {
   environment.now = context_.runtime.get_observed_time();
   environment.is_store_congested =
       may_use_store_reserve_ ? !context_.store.has_reserve() : context_.store.is_congested();
+  environment.network_delay = context_.peers.get_network_delay();
   environment.is_low_on_space = context_.store.is_low_on_space();
   environment.work_budget.update_load(
       environment.now, context_.load_meter.measure_load(context_.runtime, context_.store.get_synced_ticket(),
-                                                        context_.peers.get_network_delay()));
+                                                        environment.network_delay));
   log_.observe_syncs();
 }
 

@@ -169,6 +169,9 @@ void ReplicaGroup::publish_generation(const std::vector<uint64_t>& voters) {
                              .ingest = ingest};
   for (const NodeId id : placement_.replicas)
     generation.voters.push_back({id, nodes_.at(id).environment.boot_id});
+  for (const auto& [id, node] : nodes_) {
+    if (node.health == Health::paused) generation.silent_mergers.push_back(id);
+  }
   placement_.generations.push_back(generation);
   for (const NodeId id : placement_.replicas) {
     if (nodes_.at(id).health == Health::running) nodes_.at(id).replica->set_placement(placement_);
