@@ -53,6 +53,25 @@ ReadResult splice_viewer(ViewerPosition& position, const Generations& generation
   return ReadAgain{};
 }
 
+// The log may share few bundles with the viewer's generation, and its leader may lack the history since then.
+ReadResult search_splice_start(ViewerPosition& position) {
+  const Feed& feed = position.get_feed();
+  const BundleCache& cache = *feed.get_cache();
+  const size_t output_index = *position.find_output_index();
+  const BundleIndex first_index = cache.get_first_index();
+  const BundleIndex margin_start = position.get_margin_start();
+  const bool is_empty = cache.get_received_end(output_index) == first_index;
+  if (first_index > margin_start && is_empty && feed.is_incomplete()) return AwaitFeed{};
+  if (first_index <= margin_start ||
+      (!is_empty && position.get_encoder().get_splice()->starts_within(cache, output_index))) {
+    position.end_search(first_index);
+  } else {
+    const BundleIndex step = (position.get_sent_cursor().next_bundle - first_index) / 2 + 1;
+    position.set_next_bundle(first_index - std::min(step, first_index - margin_start));
+  }
+  return ReadAgain{};
+}
+
 // The playlists of all edges must have the same segments, so the packager skips no unit. It only needs the
 // references of a generation's first frame.
 void start_packaged_generation(ViewerPosition& position, const Generations& generations) {
@@ -110,6 +129,7 @@ std::optional<ReadResult> follow_generation(ViewerPosition& position) {
 }
 
 std::optional<ReadResult> skip_repeated_bundles(ViewerPosition& position) {
+  if (position.get_state() == ViewerPosition::State::searching) return search_splice_start(position);
   if (position.get_state() != ViewerPosition::State::seeking) return std::nullopt;
   const Feed& feed = position.get_feed();
   const size_t output_index = *position.find_output_index();

@@ -5,6 +5,9 @@
 namespace tracksplit {
 namespace {
 
+/// Bounds the search for the first unit of a track that the output may lack.
+constexpr BundleIndex max_search_distance = 64;
+
 /// Returns the timestamp that increases from each bundle to the next, unless it has only captions.
 std::optional<SourceTime> find_bundle_time(const BundleCache::Entry& entry, const BundleAudio& audio) {
   if (entry.frame_timestamp) return entry.frame_timestamp;
@@ -56,6 +59,25 @@ bool Splice::skip_bundle(const BundleCache& cache, size_t output_index, BundleIn
     return false;
   *this = next;
   return true;
+}
+
+bool Splice::starts_within(const BundleCache& cache, size_t output_index) const {
+  TrackTimestamps first;
+  const BundleIndex end =
+      std::min(cache.get_received_end(output_index), cache.get_first_index() + max_search_distance);
+  for (BundleIndex index = cache.get_first_index(); index < end; ++index) {
+    const BundleCache::Entry& entry = cache.get_entry(index);
+    const auto audio = decode<BundleAudio>(entry.get_audio(output_index));
+    if (!first.frame) first.frame = entry.frame_timestamp;
+    if (!first.packet && !audio.packets.empty()) first.packet = audio.packets.front().unit.timestamp;
+    if (!first.caption && !audio.captions.empty()) first.caption = audio.captions.front().unit.timestamp;
+    if (first.frame && first.packet && first.caption) break;
+  }
+  const auto is_received = [](std::optional<SourceTime> unit, std::optional<SourceTime> limit) {
+    return unit ? unit <= limit : !limit;
+  };
+  return is_received(first.frame, limits_.frame) && is_received(first.packet, limits_.packet) &&
+         is_received(first.caption, limits_.caption);
 }
 
 BundleEdit::Video Splice::edit_video(const BundleCache& cache, BundleIndex index) {

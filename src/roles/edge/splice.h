@@ -20,6 +20,9 @@ class Splice {
   /// Takes the bundle only if it has nothing for the viewer, and then returns true.
   bool skip_bundle(const BundleCache& cache, size_t output_index, BundleIndex index);
 
+  /// The first cached units show that no bundle before the cache has a unit for the viewer. Call it before
+  /// any bundle is taken.
+  bool starts_within(const BundleCache& cache, size_t output_index) const;
   /// Frames are dropped unless the cache has their keyframe.
   bool needs_references() const { return decoder_ == Decoder::needs_references; }
   /// No further bundle would be changed.

@@ -30,18 +30,27 @@ void ViewerPosition::start_reading(ChannelId channel, std::optional<BundleIndex>
 void ViewerPosition::start_generation(ChannelId generation, BundleRange margin,
                                       const TrackTimestamps& last_timestamps) {
   left_cursor_ = get_sent_cursor();
-  state_ = State::seeking;
+  state_ = State::searching;
   generation_ = generation;
-  next_bundle_ = margin.first;
-  margin_end_ = margin.end;
+  next_bundle_ = left_cursor_.next_bundle;
+  margin_ = margin;
   request_.last_timestamps = last_timestamps;
   get_encoder().start_splice(Splice(last_timestamps));
   attach_to_feed(*feed_);
 }
 
-bool ViewerPosition::skip_margin() {
-  if (state_ != State::seeking || next_bundle_ >= margin_end_) return false;
-  next_bundle_ = margin_end_;
+void ViewerPosition::end_search(BundleIndex index) {
+  state_ = State::seeking;
+  next_bundle_ = std::max(index, margin_.first);
+}
+
+bool ViewerPosition::change_splice_start() {
+  if (state_ == State::searching) {
+    end_search(margin_.first);
+    return true;
+  }
+  if (state_ != State::seeking || next_bundle_ >= margin_.end) return false;
+  next_bundle_ = margin_.end;
   return true;
 }
 

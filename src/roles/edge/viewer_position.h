@@ -24,7 +24,9 @@ class ViewerPosition {
     /// The viewer has not been sent WatchAccepted yet.
     starting,
     streaming,
-    /// It has left a generation, and looks for its first bundle in the next one.
+    /// It has left a generation, and looks backwards in the next one for a bundle that it has already.
+    searching,
+    /// From there it advances to its first bundle.
     seeking,
   };
 
@@ -34,11 +36,13 @@ class ViewerPosition {
 
   /// Without `first_bundle`, the viewer starts at a join point. `channel` must be in the directory.
   void start_reading(ChannelId channel, std::optional<BundleIndex> first_bundle);
-  /// Leaves the stream, to be spliced to `generation` after `last_timestamps`. Its first new unit may be in
-  /// `margin`, and is otherwise after it.
+  /// Leaves the stream, to be spliced to `generation` after `last_timestamps`. The search starts at the next
+  /// bundle's index. The first new unit is not before `margin`, and probably after it.
   void start_generation(ChannelId generation, BundleRange margin, const TrackTimestamps& last_timestamps);
-  /// Returns false unless the viewer is seeking in the margin, whose bundles it can do without.
-  bool skip_margin();
+  /// Seeks from `index`, or from the margin if that is later.
+  void end_search(BundleIndex index);
+  /// For a viewer whose bundle is unavailable: returns true if the splice can start at another one.
+  bool change_splice_start();
   /// Returns ReadAgain or an Error.
   ReadResult attach_to_live_feed();
   void detach_from_feed();
@@ -63,8 +67,9 @@ class ViewerPosition {
   ChannelId get_generation() const { return generation_; }
   /// The position up to which the viewer has been sent bundles, as opposed to where it seeks.
   Cursor get_sent_cursor() const {
-    return state_ == State::seeking ? left_cursor_ : Cursor{generation_, next_bundle_.value_or(0)};
+    return state_ >= State::searching ? left_cursor_ : Cursor{generation_, next_bundle_.value_or(0)};
   }
+  BundleIndex get_margin_start() const { return margin_.first; }
   /// As of the last record_timestamps or change of the feed.
   const TrackTimestamps& get_last_timestamps() const { return request_.last_timestamps; }
   Feed& get_feed() const { return *feed_; }
@@ -100,9 +105,9 @@ class ViewerPosition {
   size_t output_index_ = 0;
   /// The feed's bundles from here to the next one have been sent.
   BundleIndex first_sent_bundle_ = 0;
-  /// While seeking.
+  /// These two are valid while searching or seeking.
   Cursor left_cursor_;
-  BundleIndex margin_end_ = 0;
+  BundleRange margin_;
   ChannelId channel_ = ChannelId::none;
   ChannelId generation_ = ChannelId::none;
   Instant attach_time_;

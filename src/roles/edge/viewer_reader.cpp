@@ -26,7 +26,7 @@ std::optional<ReadResult> check_feed_error(ViewerPosition& position) {
   // A shared replay feed may have been refused for a bundle before the viewer's.
   const bool is_refused_earlier =
       feed.get_range() && !feed.has_diverged() && position.get_next_bundle() > feed.get_range()->first;
-  if (position.skip_margin() || is_refused_earlier) return position.attach_to_live_feed();
+  if (position.change_splice_start() || is_refused_earlier) return position.attach_to_live_feed();
   if (feed.get_range() || (feed.has_diverged() && position.is_streaming())) return *feed.get_error();
   // The error of a live feed is not final for the viewer, whose cursor may still be valid at another edge.
   return make_redirect(position, feed.get_error()->message);

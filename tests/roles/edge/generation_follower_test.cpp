@@ -167,6 +167,25 @@ TEST_P(TakeoverViewerTest, ViewerSkipsAnOverlapOfSeveralReplayFeeds) {
   EXPECT_THAT(playback.interruptions, IsEmpty());
 }
 
+TEST_P(TakeoverViewerTest, ViewerFarBeyondTheCutNeedsNoHistoryBeforeItsOwnPosition) {
+  const Playback& playback = start_playback();
+  stall_at(640);
+  take_over(second_generation, 100, 700);
+  channel.first_retained_index = 600;
+  simulation.run_for(2s);
+  expect_each_unit_from(playback, 0);
+}
+
+TEST_P(TakeoverViewerTest, ViewerIsFoundAtAnEarlierIndexOfALogThatHasLostUnits) {
+  stall_at(640);
+  channel.lost_count = 300;
+  take_over(second_generation, 100, 700);
+  const Playback& playback = start_playback(make_resumption(first_channel, 640));
+  simulation.run_for(2s);
+  expect_each_unit_from(playback, 640);
+  EXPECT_THAT(playback.accepted_cursors, ElementsAre(Cursor{second_generation, 340}));
+}
+
 TEST_P(TakeoverViewerTest, GenerationThatEndsWithinTheOverlapAddsNoUnit) {
   const Playback& playback = start_playback();
   stall_at(100);
