@@ -23,6 +23,8 @@ static_assert(max_batch_entry_count + ClusterMonitor::max_write_count + IntentSt
               max_transaction_write_count);
 /// One commit advances the time by at most this much. A longer stall of the event loop is an outage.
 constexpr Duration max_commit_gap = control_timing.heartbeat_interval * 7 / 2;
+/// For how long a pass over the nodes' links serves new starts: 1 ms with 20 nodes, and 100 ms with 2,000.
+constexpr Duration suspicion_age_per_node = 50us;
 /// No channel name or credential id is longer.
 constexpr size_t max_block_name_size = 255;
 
@@ -382,11 +384,13 @@ void ActiveCoordinator::handle_message(LinkId link, NodeId node, const OpenChann
     if (auto refusal = check_awaited_broadcast(*view, message.request, message.awaited_incarnation))
       return send_reply(*refusal);
   }
-  update_suspicions();
+  // The starts of a burst share a pass over the nodes.
+  if (runtime_.now() >= next_suspicion_time_) update_suspicions();
   lifecycle_->open_channel(apply_show_settings(state_, message.request), node, send_reply);
 }
 
 void ActiveCoordinator::update_suspicions() {
+  next_suspicion_time_ = runtime_.now() + suspicion_age_per_node * std::ssize(node_links_);
   for (const auto& [node, link_id] : node_links_) {
     const Link* link = links_.find(link_id);
     if (state_.get_view().find_node(node) != nullptr)
@@ -421,6 +425,7 @@ void ActiveCoordinator::handle_message(LinkId, NodeId node, const RequestTakeove
 
 void ActiveCoordinator::handle_message(LinkId link_id, NodeId node, const ReportLoad& message) {
   registry_.handle_load(node, message.load);
+  if (is_serving_ && !recovery_) lifecycle_->handle_load(node);
   if (Link* link = links_.find(link_id)) {
     for (const MovePublisher& move : plan_publisher_moves(state_, node)) link->send(move);
   }

@@ -138,6 +138,7 @@ class ActiveCoordinator {
   bool is_complete_update_in_flight_ = false;
   Instant last_commit_time_;
   Instant last_commit_observed_time_;
+  Instant next_suspicion_time_;
   std::map<NodeId, LinkId> node_links_;
   TakeoverPlanner takeovers_{runtime_, state_, registry_, {runtime_, links_, state_, node_links_}, counters_};
   std::vector<std::pair<LinkId, OpenChannelReply>> waiting_replies_;

@@ -14,6 +14,10 @@ namespace {
 /// Headers of one log record, and the bandwidth that costs a merger as much as one record per second.
 constexpr int64_t record_overhead_bytes = 48;
 constexpr int64_t weight_per_record = 20;
+/// What one core and a third of a gigabit link carry: about 575 replicas of 30 frames and 50 audio packets a
+/// second with four languages.
+constexpr int64_t nominal_weight = 5'000'000;
+constexpr int64_t nominal_kbps = 333'000;
 /// The log outlives the retention time by up to one checkpoint interval and one segment.
 constexpr Duration truncation_lag = 10s;
 /// Far more channels than can start before a merger stores its view, or in one second.
@@ -96,10 +100,18 @@ int64_t ClusterState::count_channels(const NodeEntry& node) const {
   return node.role == Role::ingest ? get_status(node.id).load.item_count : pools_.video.track_count;
 }
 
+int64_t ClusterState::count_nominal_channels(const NodeEntry& node) const {
+  // Reservations limit the channels of processors.
+  if (node.role != Role::merger && node.role != Role::ingest) return INT64_MAX;
+  if (running_demand_.kbps == 0) return 0;
+  return std::min(nominal_weight * running_channel_count_ / running_demand_.weight,
+                  nominal_kbps * running_channel_count_ / running_demand_.kbps);
+}
+
 int64_t ClusterState::count_allowed_starts(const NodeEntry& node) const {
   const NodeStatus& status = get_status(node.id);
-  const int64_t count =
-      status.signal.count_allowed_starts(count_channels(node), compute_disk_start_window(status));
+  const int64_t count = status.signal.count_allowed_starts(
+      count_channels(node), compute_disk_start_window(status), count_nominal_channels(node));
   return std::max<int64_t>(count - status.usage.starting_count, 0);
 }
 
@@ -119,7 +131,9 @@ NodeState ClusterState::get_node_state(NodeId node) const {
 void ClusterState::put_node(const NodeEntry& node) {
   node_statuses_.try_emplace(node.id,
                              NodeStatus{.disconnect_time = now_, .repair_time = now_ + policy_.repair_delay});
-  if (view_.put_node(node)) changed_nodes_.insert(node.id);
+  if (!view_.put_node(node)) return;
+  changed_nodes_.insert(node.id);
+  ++node_change_count_;
 }
 
 void ClusterState::set_node_state(NodeId id, NodeState state) {
@@ -135,6 +149,7 @@ void ClusterState::remove_node(NodeId id) {
   view_.erase_node(id);
   node_statuses_.erase(id);
   changed_nodes_.insert(id);
+  ++node_change_count_;
 }
 
 ChannelId ClusterState::allocate_channel_id() {
@@ -348,6 +363,9 @@ void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
     }
   }
   if (!is_running || !channel.config) return;
+  running_demand_.kbps += sign * demand.kbps;
+  running_demand_.weight += sign * demand.weight;
+  running_channel_count_ += sign;
   for (const TrackConfig& track : channel.config->tracks) pools_[track.source].count_track(track, sign);
 }
 

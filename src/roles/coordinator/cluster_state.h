@@ -156,6 +156,8 @@ class ClusterState {
   /// Returns the state of `node`, which counts as lost if it has no entry.
   NodeState get_node_state(NodeId node) const;
 
+  /// Increases whenever the entry of a node is added, changed or removed.
+  uint64_t get_node_change_count() const { return node_change_count_; }
   void put_node(const NodeEntry& node);
   void set_node_state(NodeId id, NodeState state);
   /// A merger must hold no replica.
@@ -210,6 +212,8 @@ class ClusterState {
   NetworkCapacity network;
 
  private:
+  /// Returns how many channels of the cluster's mean demand `node` carries unless it is throttled.
+  int64_t count_nominal_channels(const NodeEntry& node) const;
   /// Adds (`sign` 1) or releases (`sign` -1) the reservations of `channel`.
   void update_usage(const ChannelEntry& channel, int sign);
   /// Records the start or the end of the broadcast, if the new state of `channel` is one.
@@ -224,6 +228,7 @@ class ClusterState {
   uint16_t cluster_version_;
   uint16_t taken_cluster_version_ = cluster_version_;
   std::set<NodeId> changed_nodes_;
+  uint64_t node_change_count_ = 0;
   std::set<ChannelId> changed_channels_;
   std::set<AccessBlock> changed_blocks_;
   /// The arguments of set_blocked since the election, and the edits that a restore has kept.
@@ -231,6 +236,9 @@ class ClusterState {
   std::map<NodeId, NodeStatus> node_statuses_;
   std::map<ChannelId, ChannelStatus> channel_statuses_;
   PerSource<PoolUsage> pools_;
+  /// Of one replica of each starting or live channel.
+  ReplicaDemand running_demand_;
+  int64_t running_channel_count_ = 0;
 };
 
 inline bool contains_node(const std::vector<NodeId>& nodes, NodeId node) {

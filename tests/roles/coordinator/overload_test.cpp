@@ -218,6 +218,21 @@ TEST(LoadSignalTest, BusyNodeGrowsInSmallerSteps) {
   }
 }
 
+TEST(LoadSignalTest, OnlyAnUnthrottledNodeGrowsFastAndOnlyToItsNominalCount) {
+  const auto count_starts = [](const NodeLoad& load, int report_count, int64_t nominal_count) {
+    LoadSignal signal;
+    for (int index = 0; index < report_count; ++index)
+      signal.add_report(Role::merger, load, 40, load_report_interval);
+    return signal.count_allowed_starts(40, INT64_MAX, nominal_count);
+  };
+  EXPECT_EQ(count_starts({.pressure = 0.25F}, 12, 600), 200);
+  EXPECT_EQ(count_starts({.pressure = 0.25F}, 12, 100), 60);
+  EXPECT_EQ(count_starts({.pressure = 0.25F}, 12, 40), 40);
+  EXPECT_EQ(count_starts({.pressure = 0.25F}, 2, 600), 40);
+  EXPECT_LE(count_starts({.pressure = 0.25F, .queueing_delay = 1ms}, 12, 600), 40);
+  EXPECT_LE(count_starts({.pressure = 0.25F, .paused_share = 0.05F}, 12, 600), 40);
+}
+
 TEST(LoadSignalTest, UtilizationLimitsTheFirstStarts) {
   for (const auto& [pressure, expected_count] : {std::pair(0.02F, 20), {0.125F, 12}, {0.5F, 4}}) {
     LoadSignal signal;

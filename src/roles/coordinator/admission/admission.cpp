@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/core/timing.h"
-#include "roles/coordinator/placement/placement.h"
 
 namespace tracksplit {
 namespace {
@@ -13,26 +12,12 @@ constexpr Duration unavailable_retry_delay = control_timing.heartbeat_interval;
 
 using NodeList = std::vector<const NodeEntry*>;
 
-NodeList list_processors(const ClusterState& state, Source pool, NodeState node_state) {
-  const Role role = pool == Source::video ? Role::video_processor : Role::audio_processor;
-  NodeList nodes;
-  for (const auto& [id, node] : state.get_view().get_nodes()) {
-    if (node.role == role && node.state == node_state) nodes.push_back(&node);
-  }
-  return nodes;
+Error refuse_tracks(Source pool, std::string_view resource, const std::string& detail) {
+  return make_capacity_refusal(fmt::format("{} processor {}", get_pool_name(pool), resource), detail);
 }
 
-std::optional<Error> check_pool(const ClusterState& state, Source pool, const PoolUsage& usage) {
-  const auto refuse = [pool](std::string_view resource, const std::string& detail) {
-    return make_capacity_refusal(fmt::format("{} processor {}", get_pool_name(pool), resource), detail);
-  };
-  const NodeList nodes = list_processors(state, pool, NodeState::up);
-  if (nodes.empty()) {
-    if (list_processors(state, pool, NodeState::down).empty()) return refuse("pool", "node_count=0");
-    return make_unavailable_error(fmt::format("every {} processor is down", get_pool_name(pool)));
-  }
-  if (const auto shortage = compute_pool_capacity(state, pool).find_shortage(usage))
-    return refuse(shortage->resource, shortage->detail);
+std::optional<Error> check_pool_load(const ClusterState& state, Source pool, const NodeList& nodes) {
+  const auto refuse = std::bind_front(refuse_tracks, pool);
   const size_t pressure_count =
       std::ranges::count_if(nodes, [&](const NodeEntry* node) { return state.is_overloaded(node->id); });
   if (pressure_count * 2 > nodes.size()) {
@@ -48,6 +33,25 @@ std::optional<Error> check_pool(const ClusterState& state, Source pool, const Po
   return std::nullopt;
 }
 
+PoolSummary summarize_pool(const ClusterState& state, Source pool) {
+  const NodeList nodes = list_processors(state, pool, NodeState::up);
+  PoolSummary summary{compute_pool_capacity(state, pool), std::nullopt, check_pool_load(state, pool, nodes)};
+  if (nodes.empty()) {
+    summary.absence =
+        list_processors(state, pool, NodeState::down).empty()
+            ? refuse_tracks(pool, "pool", "node_count=0")
+            : make_unavailable_error(fmt::format("every {} processor is down", get_pool_name(pool)));
+  }
+  return summary;
+}
+
+std::optional<Error> check_pool(const PoolSummary& summary, Source pool, const PoolUsage& usage) {
+  if (summary.absence) return summary.absence;
+  if (const auto shortage = summary.capacity.find_shortage(usage))
+    return refuse_tracks(pool, shortage->resource, shortage->detail);
+  return summary.overload;
+}
+
 /// The first channel is exempt, so that a small machine can still run one.
 std::optional<Error> check_shared_cores(const ClusterState& state, int64_t added_microcores) {
   const std::optional<double> limit = state.get_policy().max_stage_cores;
@@ -61,29 +65,16 @@ std::optional<Error> check_shared_cores(const ClusterState& state, int64_t added
       fmt::format("needed_cores={:.3f} max_stage_cores={:.3f}", needed_cores, *limit));
 }
 
-/// Leaders choose the processors, so a pool waits only if most of its nodes do.
-NodeId find_unmeasured_processor(const ClusterState& state) {
-  for (const Source pool : all_sources) {
-    NodeList nodes = list_processors(state, pool, NodeState::up);
-    const size_t ready_count =
-        std::erase_if(nodes, [&](const NodeEntry* node) { return state.count_allowed_starts(*node) > 0; });
-    if (nodes.size() > ready_count) return nodes.front()->id;
-  }
-  return NodeId::none;
-}
-
-/// Such a merger takes no replica, but it is too early to refuse a channel because of it.
-NodeId find_briefly_overloaded_merger(const ClusterState& state) {
-  for (const auto& [id, node] : state.get_view().get_nodes()) {
-    const NodeStatus& status = state.get_status(id);
-    if (status.ineligibility_reason != nullptr && status.signal.is_severely_overloaded() &&
-        !state.is_overloaded(id))
-      return id;
-  }
-  return NodeId::none;
-}
-
 }  // namespace
+
+NodeList list_processors(const ClusterState& state, Source pool, NodeState node_state) {
+  const Role role = pool == Source::video ? Role::video_processor : Role::audio_processor;
+  NodeList nodes;
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (node.role == role && node.state == node_state) nodes.push_back(&node);
+  }
+  return nodes;
+}
 
 ProcessorCapacity compute_pool_capacity(const ClusterState& state, Source pool) {
   std::vector<PoolNode> nodes;
@@ -95,7 +86,17 @@ ProcessorCapacity compute_pool_capacity(const ClusterState& state, Source pool) 
   return {std::move(nodes), state.get_policy().headroom};
 }
 
+PerSource<PoolSummary> summarize_pools(const ClusterState& state) {
+  return {summarize_pool(state, Source::video), summarize_pool(state, Source::audio)};
+}
+
 std::optional<Error> check_processor_capacity(const ClusterState& state, const ChannelConfig& config,
+                                              const std::vector<TrackConfig>& released) {
+  return check_processor_capacity(state, summarize_pools(state), config, released);
+}
+
+std::optional<Error> check_processor_capacity(const ClusterState& state, const PerSource<PoolSummary>& pools,
+                                              const ChannelConfig& config,
                                               const std::vector<TrackConfig>& released) {
   int64_t added_microcores = 0;
   for (const Source pool : all_sources) {
@@ -111,7 +112,7 @@ std::optional<Error> check_processor_capacity(const ClusterState& state, const C
     for (const TrackConfig& track : config.tracks) {
       if (is_in_pool(track)) usage.count_track(track, 1);
     }
-    if (auto refusal = check_pool(state, pool, usage)) return refusal;
+    if (auto refusal = check_pool(pools[pool], pool, usage)) return refusal;
     added_microcores += usage.microcores - state.get_pool_usage(pool).microcores;
   }
   return check_shared_cores(state, added_microcores);
@@ -145,23 +146,6 @@ const NodeEntry* find_spare_ingest(const ClusterState& state) {
     }
   }
   return best;
-}
-
-NodeId find_unmeasured_node(const ClusterState& state, const ChannelConfig& config, NodeId ingest) {
-  if (check_ingest_capacity(state, ingest)) return NodeId::none;
-  const auto must_wait = [&](NodeId id) {
-    const NodeEntry* node = state.get_view().find_node(id);
-    return node != nullptr && state.get_status(id).is_connected && state.count_allowed_starts(*node) == 0;
-  };
-  if (must_wait(ingest)) return ingest;
-  if (check_processor_capacity(state, config)) return NodeId::none;
-  const auto placement = choose_replicas(state, compute_replica_demand(config), ingest);
-  const auto* replicas = std::get_if<std::vector<NodeId>>(&placement);
-  if (replicas == nullptr) return find_briefly_overloaded_merger(state);
-  if (state.network.is_busy() && state.is_available(state.network.get_busy_merger()))
-    return state.network.get_busy_merger();
-  const auto merger = std::ranges::find_if(*replicas, must_wait);
-  return merger != replicas->end() ? *merger : find_unmeasured_processor(state);
 }
 
 const char* name_overloaded_resource(const NodeStatus& merger) {

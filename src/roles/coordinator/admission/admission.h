@@ -6,19 +6,31 @@ namespace tracksplit {
 
 ProcessorCapacity compute_pool_capacity(const ClusterState& state, Source pool);
 
+std::vector<const NodeEntry*> list_processors(const ClusterState& state, Source pool, NodeState node_state);
+
+/// What admission needs of a pool's nodes.
+struct PoolSummary {
+  ProcessorCapacity capacity;
+  /// Refuses any track, because no node runs.
+  std::optional<Error> absence;
+  /// Refuses the tracks that fit, because most nodes measure an overload.
+  std::optional<Error> overload;
+};
+
+PerSource<PoolSummary> summarize_pools(const ClusterState& state);
+
 /// Returns the refusal, unless both processor pools can take all tracks of `config` instead of `released`.
 std::optional<Error> check_processor_capacity(const ClusterState& state, const ChannelConfig& config,
                                               const std::vector<TrackConfig>& released = {});
+std::optional<Error> check_processor_capacity(const ClusterState& state, const PerSource<PoolSummary>& pools,
+                                              const ChannelConfig& config,
+                                              const std::vector<TrackConfig>& released);
 
 /// If `ingest` is overloaded, returns a redirect to one that is not, or the refusal.
 std::optional<Error> check_ingest_capacity(const ClusterState& state, NodeId ingest);
 
 /// Returns the ingest that can take the most further publishers, or null if none can take one.
 const NodeEntry* find_spare_ingest(const ClusterState& state);
-
-/// Returns a node that must report its load before a channel of `config` starts, or none if admission can
-/// decide now. `ingest` is none for a channel without a publisher.
-NodeId find_unmeasured_node(const ClusterState& state, const ChannelConfig& config, NodeId ingest);
 
 const char* name_overloaded_resource(const NodeStatus& merger);
 

@@ -52,8 +52,9 @@ AdminReply add_block(ClusterState& state, const AccessBlock& block) {
 AdminReply stop_channel(ClusterState& state, const std::string& name) {
   const AccessBlock block{BlockKind::channel, name};
   std::vector<ChannelEntry> incarnations;
-  for (const auto& [id, channel] : state.get_view().get_channels()) {
-    if (channel.name == name) incarnations.push_back(channel);
+  if (const auto ids = state.get_view().get_incarnations().find(name);
+      ids != state.get_view().get_incarnations().end()) {
+    for (const ChannelId id : ids->second) incarnations.push_back(*state.get_view().find_channel(id));
   }
   if (incarnations.empty() && !state.get_view().get_blocks().contains(block))
     return {AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)};

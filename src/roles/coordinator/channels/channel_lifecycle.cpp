@@ -19,9 +19,9 @@ namespace {
 
 /// Further starts queue, so that a burst cannot push every start past its timeout.
 constexpr size_t max_concurrent_start_count = 256;
-/// One admission takes about 1.5 ms with 600 nodes. Each message admits a few, and each check more.
+/// Each message admits a few starts, and each check or awaited load report more.
 constexpr size_t max_admission_count_per_message = 4;
-constexpr size_t max_admission_count_per_check = 64;
+constexpr size_t max_admission_count_per_check = 128;
 constexpr size_t max_queued_start_count = 20'000;
 constexpr size_t max_handler_count = 64;
 constexpr size_t max_channel_count = 100'000;
@@ -49,10 +49,10 @@ bool restricts_publisher(const ClusterPolicy& policy, const OperatorSettings& cr
 
 /// An earlier entry of the name can outlast `channel`, and its settings would then apply again.
 bool replaces_settings(const ClusterState& state, const ChannelEntry& channel) {
-  const auto& channels = state.get_view().get_channels();
-  return std::any_of(channels.begin(), channels.lower_bound(channel.id), [&](const auto& item) {
-    const ChannelEntry& earlier = item.second;
-    return earlier.name == channel.name && earlier.config &&
+  const std::set<ChannelId>& ids = state.get_view().get_incarnations().at(channel.name);
+  return std::any_of(ids.begin(), ids.lower_bound(channel.id), [&](ChannelId id) {
+    const ChannelEntry& earlier = *state.get_view().find_channel(id);
+    return earlier.config &&
            get_operator_settings(&earlier, earlier.config->request.format) != OperatorSettings{};
   });
 }
@@ -87,6 +87,14 @@ void extend_timeline(ClusterState& state, ChannelEntry channel, const ChannelRep
   channel.timestamp_offset = report.timestamp_offset;
   channel.backup_ingests = report.backup_ingests;
   state.put_channel(std::move(channel));
+}
+
+void log_awaited_node(const ClusterState& state, NodeId id) {
+  const NodeEntry& node = *state.get_view().find_node(id);
+  const NodeLoad& load = state.get_status(id).load;
+  spdlog::debug(
+      "starts wait for node {:?}: channel_count={} pressure={:.2f} queueing_delay_us={} paused_share={:.2f}",
+      node.name, state.count_channels(node), load.pressure, load.queueing_delay.count(), load.paused_share);
 }
 
 }  // namespace
@@ -136,7 +144,7 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, NodeId ingest
               .request_time = state_.now()};
   try {
     start.unsplit_config = make_broadcast_config(state_, request, ingest == NodeId::none);
-    start.config = choose_lanes(*start.unsplit_config, compute_pool_capacity(state_, Source::video), {});
+    start.config = choose_lanes(*start.unsplit_config, take_batch_turn().get_video_capacity(), {});
   } catch (const std::invalid_argument& error) {
     return on_open(Error{.code = ErrorCode::invalid_request, .message = error.what()});
   }
@@ -181,9 +189,8 @@ AdminReply ChannelLifecycle::end_channel(const std::string& name) {
   if (latest == nullptr) return {AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)};
   if (starts_.contains(name)) return {AdminOutcome::conflict, "the channel is still starting"};
   // An earlier entry of the name can outlast the latest one.
-  for (const auto& [id, entry] : view.get_channels()) {
-    if (entry.name != name) continue;
-    ChannelEntry channel = entry;
+  for (const ChannelId id : std::set(view.get_incarnations().at(name))) {
+    ChannelEntry channel = *view.find_channel(id);
     channel.is_ended_by_operator = true;
     state_.put_channel(std::move(channel));
   }
@@ -248,8 +255,20 @@ void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
     state_.remove_channel(retained.front());
   }
   for (const auto& [id, reason] : failed_starts) retry_start(id, reason);
+  batch_.reset();
   is_pacing_ = false;
   admit_queued_starts(max_admission_count_per_check);
+}
+
+void ChannelLifecycle::handle_load(NodeId node) {
+  if (!is_pacing_ || !awaited_nodes_.contains(node)) return;
+  batch_.reset();
+  is_pacing_ = false;
+  admit_queued_starts(max_admission_count_per_check);
+}
+
+StartBatch& ChannelLifecycle::take_batch_turn() {
+  return batch_ && batch_->take_turn() ? *batch_ : batch_.emplace(state_);
 }
 
 void ChannelLifecycle::remove_expired_channel(ChannelId id) {
@@ -262,21 +281,24 @@ void ChannelLifecycle::remove_expired_channel(ChannelId id) {
 
 void ChannelLifecycle::admit_queued_starts(size_t max_count) {
   if (is_pacing_) return;
+  awaited_nodes_.clear();
   size_t index = 0;
   while (max_count != 0 && index < queued_names_.size() &&
          starts_.size() - queued_names_.size() < max_concurrent_start_count) {
     const std::string name = queued_names_[index];
     Start& start = starts_.at(name);
-    const NodeId unmeasured_node = find_unmeasured_node(state_, start.config, start.ingest);
+    StartBatch& batch = take_batch_turn();
+    const NodeId unmeasured_node = batch.find_unmeasured_node(start.config, start.ingest);
     if (unmeasured_node != NodeId::none) {
       is_pacing_ = true;
+      if (awaited_nodes_.insert(unmeasured_node).second) log_awaited_node(state_, unmeasured_node);
       state_.get_status(unmeasured_node).signal.record_start_delay(state_.now() - start.request_time);
       // Only the publishers of another ingest may pass.
       if (unmeasured_node != start.ingest) return;
       ++index;
       continue;
     }
-    const auto refusal = admit_start(start);
+    const auto refusal = admit_start(start, batch);
     // The capacity may only be on its way to this coordinator.
     if (refusal && state_.is_awaiting_nodes) return;
     queued_names_.erase(queued_names_.begin() + static_cast<ptrdiff_t>(index));
@@ -288,7 +310,7 @@ void ChannelLifecycle::admit_queued_starts(size_t max_count) {
   }
 }
 
-std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
+std::optional<Error> ChannelLifecycle::admit_start(Start& start, StartBatch& batch) {
   if (state_.get_view().get_channels().size() >= max_channel_count) {
     return make_capacity_refusal("directory", fmt::format("max_channel_count={}", max_channel_count));
   }
@@ -297,21 +319,19 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
     return make_unavailable_error("the channel's settings have only now been restored");
   if (auto refusal = check_ingest_capacity(state_, start.ingest)) return refusal;
   if (start.unsplit_config) {
-    start.config.tracks = choose_lanes(*start.unsplit_config, compute_pool_capacity(state_, Source::video),
-                                       state_.get_pool_usage(Source::video))
-                              .tracks;
+    start.config.tracks =
+        choose_lanes(*start.unsplit_config, batch.get_video_capacity(), state_.get_pool_usage(Source::video))
+            .tracks;
   }
-  if (auto refusal = check_processor_capacity(state_, start.config)) return refusal;
-  auto placement = choose_replicas(state_, compute_replica_demand(start.config), start.ingest);
+  if (auto refusal = batch.check_processor_capacity(start.config)) return refusal;
+  auto placement = batch.choose_replicas(compute_replica_demand(start.config), start.ingest);
   if (const Error* refusal = std::get_if<Error>(&placement)) return *refusal;
   start.lacks_latest_config = false;
   const ChannelId id = state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
   ChannelEntry channel = *state_.get_view().find_channel(id);
   channel.priority = get_show_priority(state_, channel.name);
+  batch.record_start(channel, start.ingest);
   state_.put_channel(std::move(channel));
-  for (const auto& [node_id, node] : state_.get_view().get_nodes()) {
-    if (node_id == start.ingest || is_processor(node.role)) state_.count_start(node_id);
-  }
   ++start.attempt_count;
   return std::nullopt;
 }

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "roles/coordinator/admission/start_batch.h"
 #include "roles/coordinator/cluster_state.h"
 #include "roles/coordinator/coordinator_counters.h"
 
@@ -20,6 +21,8 @@ class ChannelLifecycle {
   void open_channel(const ChannelRequest& request, NodeId ingest, OpenHandler on_open);
   /// `report` must name a channel of the view.
   void handle_report(const ChannelReport& report);
+  /// Admits the starts that have waited for the load that `node` has just reported.
+  void handle_load(NodeId node);
   /// Ends the broadcast for an operator.
   AdminReply end_channel(const std::string& name);
   /// Ends a live channel, whose publisher gets `reason` with capacity_exhausted.
@@ -46,8 +49,10 @@ class ChannelLifecycle {
 
   /// Makes the leader of a live channel end it.
   void stop_channel(ChannelId id, std::string_view reason);
+  /// Returns the batch for one more request or admission.
+  StartBatch& take_batch_turn();
   void admit_queued_starts(size_t max_count);
-  std::optional<Error> admit_start(Start& start);
+  std::optional<Error> admit_start(Start& start, StartBatch& batch);
   /// Removes a starting channel. Nothing has been published to it, because no ingest has received its id.
   void withdraw_start(ChannelId id, std::string_view reason);
   void retry_start(ChannelId id, std::string_view reason);
@@ -57,8 +62,10 @@ class ChannelLifecycle {
   CoordinatorCounters& counters_;
   std::map<std::string, Start> starts_;
   std::deque<std::string> queued_names_;
-  /// The queued starts wait for load reports, so only check_timeouts() examines them again.
+  /// The queued starts wait for the load reports of `awaited_nodes_`, or else for check_timeouts().
   bool is_pacing_ = false;
+  std::set<NodeId> awaited_nodes_;
+  std::optional<StartBatch> batch_;
   Instant last_check_time_ = state_.now();
 };
 

@@ -53,10 +53,18 @@ void ParameterChanges::handle_report(const ChannelReport& report) {
   finish_change(entry->id, error ? AdminOutcome::invalid_request : AdminOutcome::ok, error.value_or(""));
 }
 
-void ParameterChanges::check_timeouts() {
+void ParameterChanges::adopt_changes() {
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
     if (channel.config && channel.config->parameter_change.is_pending())
       pending_changes_.try_emplace(id, PendingChange{state_.now()});
+  }
+}
+
+void ParameterChanges::check_timeouts() {
+  // An election or a restore brings changes that no handler here has started. They only need their timeout.
+  if (state_.now() >= next_adoption_time_) {
+    next_adoption_time_ = state_.now() + parameter_change_timeout / 10;
+    adopt_changes();
   }
   for (auto item = pending_changes_.begin(); item != pending_changes_.end();) {
     const auto& [id, pending] = *item++;

@@ -33,10 +33,12 @@ class ParameterChanges {
     ReplyHandler on_reply;
   };
 
+  void adopt_changes();
   void finish_change(ChannelId id, AdminOutcome outcome, std::string_view reason);
 
   ClusterState& state_;
   std::map<ChannelId, PendingChange> pending_changes_;
+  Instant next_adoption_time_;
 };
 
 }  // namespace tracksplit

@@ -12,6 +12,9 @@ constexpr std::string_view key_prefix = "incident/";
 constexpr Duration recovery_delay = max_normal_interruption;
 /// Longer than a repair or a restart, or else each failed merger would cause hundreds of events.
 constexpr Duration under_replication_event_delay = 10s;
+/// Per check. Reports update a channel's problems at once, so beyond this many channels only the verdicts on
+/// silence and the events come later: by up to 2 s with 20,000 channels.
+constexpr ptrdiff_t max_checked_count = 2000;
 
 struct StoredIncident {
   static constexpr size_t base_field_count = 2;
@@ -96,12 +99,20 @@ float ChannelMonitor::compute_late_share() const {
 
 void ChannelMonitor::check_channels(Instant now) {
   const DirectoryView& view = state_.get_view();
-  std::erase_if(healths_, [&](const auto& item) {
-    const ChannelEntry* channel = view.find_channel(item.first);
-    if (channel == nullptr || !channel->config) return true;
-    return !is_live(channel) &&
-           !item.second.is_input_delayed(compute_max_viewer_delay(*channel->config), now);
-  });
+  // Each check takes the next range of ids.
+  const ChannelId first_id = next_checked_id_;
+  const auto first_channel = view.get_channels().lower_bound(first_id);
+  const auto end_channel = std::ranges::next(first_channel, max_checked_count, view.get_channels().end());
+  const bool is_last_range = end_channel == view.get_channels().end();
+  next_checked_id_ = is_last_range ? ChannelId::none : end_channel->first;
+  for (auto item = healths_.lower_bound(first_id);
+       item != healths_.end() && (is_last_range || item->first < next_checked_id_);) {
+    const ChannelEntry* channel = view.find_channel(item->first);
+    const bool is_needed =
+        is_live(channel) || (channel != nullptr && channel->config &&
+                             item->second.is_input_delayed(compute_max_viewer_delay(*channel->config), now));
+    item = is_needed ? std::next(item) : healths_.erase(item);
+  }
   std::erase_if(viewer_reports_,
                 [&](const auto& item) { return now - item.second.time > max_normal_interruption; });
   std::erase_if(incidents_, [&](const auto& item) {
@@ -112,7 +123,7 @@ void ChannelMonitor::check_channels(Instant now) {
   const bool has_edge = std::ranges::any_of(view.get_nodes(), [](const auto& item) {
     return item.second.role == Role::edge && item.second.state < NodeState::down;
   });
-  for (const auto& [id, channel] : view.get_channels()) {
+  for (const auto& [id, channel] : std::ranges::subrange(first_channel, end_channel)) {
     // After an election, a leader's silence means nothing until its merger has had time to register.
     if (state_.is_awaiting_nodes && !healths_.contains(id)) continue;
     ChannelHealth* health = find_or_add_health(&channel, now);

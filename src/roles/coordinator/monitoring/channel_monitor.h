@@ -60,6 +60,7 @@ class ChannelMonitor {
   std::map<std::pair<ChannelId, NodeId>, ViewerReport> viewer_reports_;
   std::map<ChannelId, Incident> incidents_;
   std::set<ChannelId> changed_incidents_;
+  ChannelId next_checked_id_ = ChannelId::none;
 };
 
 }  // namespace tracksplit

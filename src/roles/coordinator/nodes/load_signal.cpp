@@ -30,6 +30,18 @@ constexpr float max_idle_loop_pressure = 0.75F;
 constexpr float min_stolen_share = 0.1F;
 constexpr float max_unstolen_pressure = 0.5F;
 
+/// A node that is not throttled may get this many channels for each one that it has measured.
+constexpr double unthrottled_growth_factor = 5;
+/// Events wait for half of an iteration while the loop is busy. A CPU quota or a shared core stretches
+/// iterations beyond this long before the node is overloaded.
+constexpr Duration max_unthrottled_iteration = 2ms;
+/// A larger share outweighs all earlier reports.
+constexpr float max_unthrottled_paused_share = 0.1F;
+
+bool has_short_iterations(const NodeLoad& load) {
+  return load.pressure > 0 && 2 * load.queueing_delay <= load.pressure * max_unthrottled_iteration;
+}
+
 LoadLevel classify_network(Duration delay) {
   return delay >= max_network_delay ? overloaded : delay >= high_network_delay ? high : low;
 }
@@ -128,6 +140,10 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
   const float utilization = is_delayed_by_steal ? unstolen_pressure : load.pressure + load.paused_share;
   if (!is_processor(role))
     growth_factor_ = compute_growth_factor(utilization) / (load.paused_share > 0 ? 2 : 1);
+  (unthrottled_samples_ <<= 1)[0] = load.paused_share == 0 && has_short_iterations(load);
+  if (load.paused_share > max_unthrottled_paused_share || load.is_starved || get_level() >= overloaded)
+    unthrottled_samples_.reset();
+  channel_counts_ = {channel_count, channel_counts_[0]};
   start_counts_ = {0, start_counts_[0], start_counts_[1]};
 }
 
@@ -135,13 +151,25 @@ int64_t LoadSignal::count_unmeasured_starts() const {
   return std::accumulate(start_counts_.begin(), start_counts_.end(), int64_t{0});
 }
 
-int64_t LoadSignal::count_allowed_starts(int64_t channel_count, int64_t disk_window) const {
+int64_t LoadSignal::count_allowed_starts(int64_t channel_count, int64_t disk_window,
+                                         int64_t nominal_count) const {
   if (is_overloaded()) return 0;
   const int64_t unmeasured_count = count_unmeasured_starts();
   const int64_t measured_count = std::max<int64_t>(channel_count - unmeasured_count, 0);
   const double window = std::max(static_cast<double>(initial_start_count_ - measured_count),
                                  growth_factor_ * static_cast<double>(measured_count));
-  const auto scaled_window = static_cast<int64_t>(std::ceil(window * headroom_ * headroom_));
+  const auto scale_window = [this](double count) {
+    return static_cast<int64_t>(std::ceil(count * headroom_ * headroom_));
+  };
+  int64_t scaled_window = scale_window(window);
+  // The starts themselves lengthen the iterations, so the reports before them count too.
+  if (2 * unthrottled_samples_.count() >= unthrottled_samples_.size()) {
+    // An ingest's count lags behind its starts, which makes `measured_count` too low during a burst.
+    const int64_t carried_count = std::max(measured_count, std::ranges::min(channel_counts_));
+    scaled_window = std::max(
+        scaled_window, std::min(scale_window(unthrottled_growth_factor * static_cast<double>(carried_count)),
+                                nominal_count - carried_count));
+  }
   return std::max<int64_t>(std::min({scaled_window, max_window_, disk_window}) - unmeasured_count, 0);
 }
 

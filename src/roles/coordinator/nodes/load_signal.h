@@ -60,7 +60,7 @@ class LoadSignal {
  public:
   void add_report(Role role, const NodeLoad& load, int64_t channel_count, Duration interval);
   /// The node gets one more channel, whose load the next reports do not show yet.
-  void count_start() { ++start_counts_.front(); }
+  void count_start(int64_t count = 1) { start_counts_.front() += count; }
   /// A start has waited for the node for `duration`. Its backlog grows, so it must not wait indefinitely.
   void record_start_delay(Duration duration) {
     if (duration < overload_window) return;
@@ -85,8 +85,9 @@ class LoadSignal {
   int64_t count_unmeasured_starts() const;
   /// Returns how many channels the node can get before it has measured those that it has. It may double its
   /// `channel_count` while nothing waits, and fewer the busier its event loop is. At most `disk_window` are
-  /// unmeasured.
-  int64_t count_allowed_starts(int64_t channel_count, int64_t disk_window = INT64_MAX) const;
+  /// unmeasured. A node that is evidently not throttled grows much faster up to `nominal_count` channels.
+  int64_t count_allowed_starts(int64_t channel_count, int64_t disk_window = INT64_MAX,
+                               int64_t nominal_count = 0) const;
 
  private:
   ResourceLoad cpu_;
@@ -96,6 +97,8 @@ class LoadSignal {
   float paused_share_ = 0;
   float stolen_share_ = 0;
   bool is_severely_overloaded_ = false;
+  /// Whether each recent report, the latest first, shows only short iterations of the event loop.
+  std::bitset<overload_window / load_report_interval> unthrottled_samples_;
   DiskThroughput disk_throughput_;
   Duration disk_loaded_time_{};
   /// Limits the starts whose load the reports do not show yet.
@@ -106,6 +109,8 @@ class LoadSignal {
   double growth_factor_ = 1;
   /// Per report, the latest first. A channel's load shows in the third report after its admission.
   std::array<int64_t, 3> start_counts_{};
+  /// At the last two reports.
+  std::array<int64_t, 2> channel_counts_{};
 };
 
 }  // namespace tracksplit

@@ -163,11 +163,30 @@ size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId
 
 std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state,
                                                          const ReplicaDemand& demand, NodeId ingest) {
+  std::vector<NodeId> mergers;
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (node.role == Role::merger) mergers.push_back(id);
+  }
+  return choose_replicas_among(state, mergers, demand, ingest);
+}
+
+bool is_untroubled(const ClusterState& state, const NodeEntry& merger) {
+  const NodeStatus& status = state.get_status(merger.id);
+  return state.is_eligible(merger.id) && !status.is_suspected && !merger.is_avoided &&
+         !is_poorly_connected(state, merger.id) && !is_likely_overloaded(state, merger.id) &&
+         compute_excess_disk_percent(status) == 0 && !has_failed_start(state, merger.id) &&
+         state.count_allowed_starts(merger) > 0;
+}
+
+std::variant<std::vector<NodeId>, Error> choose_replicas_among(const ClusterState& state,
+                                                               const std::vector<NodeId>& mergers,
+                                                               const ReplicaDemand& demand, NodeId ingest) {
   std::vector<Candidate> eligible;
   size_t available_count = 0;
   const char* exhausted_resource = nullptr;
-  for (const auto& [id, node] : state.get_view().get_nodes()) {
-    if (node.role != Role::merger || !state.is_available(id) || state.get_status(id).is_suspected) continue;
+  for (const NodeId id : mergers) {
+    if (!state.is_available(id) || state.get_status(id).is_suspected) continue;
+    const NodeEntry& node = *state.get_view().find_node(id);
     ++available_count;
     const char* resource = find_exhausted_resource(state, node, demand);
     if (resource == nullptr) resource = find_exhausted_share(state, node, demand);

@@ -32,6 +32,13 @@ std::vector<NodeId> choose_takeover_voters(const ClusterState& state, const Chan
 /// Whether `merger` can take an additional replica of `channel` within its limits.
 bool has_replica_capacity(const ClusterState& state, const ChannelEntry& channel, NodeId merger);
 
+/// Like choose_replicas, but only from `mergers`.
+std::variant<std::vector<NodeId>, Error> choose_replicas_among(const ClusterState& state,
+                                                               const std::vector<NodeId>& mergers,
+                                                               const ReplicaDemand& demand, NodeId ingest);
+/// `merger` can start a channel at once, and nothing but its load ranks it below another.
+bool is_untroubled(const ClusterState& state, const NodeEntry& merger);
+
 /// For each merger, the replicas that it has been given and that do not vote yet.
 using IncomingCounts = std::map<NodeId, int64_t>;
 
