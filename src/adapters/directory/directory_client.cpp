@@ -237,7 +237,7 @@ class DirectoryClient::Impl {
 
   void handle_frame(const Frame& frame) {
     dispatch_frame<RedirectNode, ChannelConfigNotice, DirectoryUpdate, OpenChannelReply, FetchView, DrainNode,
-                   MovePublisher>(
+                   MovePublisher, CheckStage>(
         frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
   }
 
@@ -322,6 +322,11 @@ class DirectoryClient::Impl {
 
   void handle_message(const MovePublisher& move) const {
     if (handlers_.on_publisher_move) handlers_.on_publisher_move(move.channel, move.address);
+  }
+
+  void handle_message(const CheckStage& request) {
+    if (!options_.check_stage) return send(CheckStageReply{request.serial});
+    options_.check_stage(request, [this](const CheckStageReply& reply) { send(reply); });
   }
 
   void handle_message(const FetchView& request) {

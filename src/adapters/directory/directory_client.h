@@ -4,6 +4,7 @@
 
 #include "adapters/directory/directory.h"
 #include "base/net/runtime.h"
+#include "protocol/peer/stage_check_messages.h"
 
 namespace tracksplit {
 
@@ -23,6 +24,8 @@ struct DirectoryClientOptions {
   std::function<void()> on_lost;
   /// See NodeEntry.
   std::vector<std::string> base_urls;
+  /// Processors: must call its second argument once. Null accepts every stage.
+  std::function<void(const CheckStage&, std::function<void(const CheckStageReply&)>)> check_stage;
   /// For NodeLoad::stolen_share; may be null.
   std::function<float()> measure_stolen_share;
 };

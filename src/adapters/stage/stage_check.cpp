@@ -83,7 +83,11 @@ void check_stage_program(ProgramLauncher& launcher, const OfferLease& offer) {
   } catch (const std::invalid_argument&) {
     return;
   }
-  run_empty_lease(program->get_socket(), offer, stage_program_prefix);
+  check_started_program(*program, offer);
+}
+
+void check_started_program(const StageProgram& program, const OfferLease& offer) {
+  run_empty_lease(program.get_socket(), offer, stage_program_prefix);
 }
 
 }  // namespace tracksplit

@@ -66,6 +66,18 @@ std::optional<AdminCall> route_show_request(const Route& route, const HttpReques
                    ResourceRequest{ResourceKind::show, method->second, route.name, request.body});
 }
 
+std::optional<AdminCall> route_pipeline_request(const Route& route, const HttpRequest& request) {
+  const std::map<std::string_view, ResourceMethod> methods{
+      {"GET /v1/pipelines", ResourceMethod::list},
+      {"GET /v1/pipelines/{name}", ResourceMethod::get},
+      {"PUT /v1/pipelines/{name}", ResourceMethod::put},
+      {"DELETE /v1/pipelines/{name}", ResourceMethod::remove}};
+  const auto method = methods.find(route.pattern);
+  if (method == methods.end()) return std::nullopt;
+  return make_call(Permission::cluster, "",
+                   ResourceRequest{ResourceKind::pipeline, method->second, route.name, request.body});
+}
+
 AdminCall route_channel_list(const QueryParameters& parameters, const AdminGrant& grant) {
   const auto names = parameters.find("names");
   if (names != parameters.end() && parameters.size() > 1)
@@ -181,6 +193,7 @@ AdminCall route_request(const HttpRequest& request, const AdminGrant& grant,
                         const AdminServerOptions& options) {
   const Route route = parse_route(request);
   std::optional<AdminCall> call = route_show_request(route, request, grant);
+  if (!call) call = route_pipeline_request(route, request);
   if (!call) call = route_channel_request(route, request, grant);
   if (!call) call = route_token_request(route, request, options);
   if (!call) call = route_cluster_request(route, request, options);

@@ -154,6 +154,26 @@ std::string format_shows(const json& body) {
          format_next_page(body);
 }
 
+std::string format_pipelines(const json& body) {
+  return format_table(body.at("pipelines"), {{"PIPELINE", "name"},
+                                             {"FORMAT", "format"},
+                                             {"LANGUAGES", "languages"},
+                                             {"DEFAULT", "is_default"},
+                                             {"STORED", "is_stored"}});
+}
+
+std::string format_pipeline_detail(const json& pipeline) {
+  return format_pipelines({{"pipelines", json::array({pipeline})}}) + '\n' +
+         format_table(pipeline.at("stages"), {{"STAGE", "name"},
+                                              {"KIND", "kind"},
+                                              {"SOURCE", "source"},
+                                              {"INPUT", "input"},
+                                              {"PER_LANGUAGE", "per_language"},
+                                              {"CPU_US", "cpu_us"},
+                                              {"PER_MEGAPIXEL_US", "cpu_per_megapixel_us"},
+                                              {"MAX_LATENCY_MS", "max_latency_ms"}});
+}
+
 std::string format_show_detail(const json& show) {
   constexpr size_t max_line_size = 200;
   std::string text = fmt::format("Show {} is {}.\n", format_field(show, "name"), format_field(show, "state"));

@@ -13,5 +13,7 @@ std::string format_channels(const nlohmann::json& body);
 std::string format_channel_detail(const nlohmann::json& channel);
 std::string format_show_detail(const nlohmann::json& show);
 std::string format_shows(const nlohmann::json& body);
+std::string format_pipeline_detail(const nlohmann::json& pipeline);
+std::string format_pipelines(const nlohmann::json& body);
 
 }  // namespace tracksplit

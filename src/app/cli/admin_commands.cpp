@@ -147,6 +147,7 @@ void add_admin_commands(CLI::App& app) {
   add_status_command(app);
   add_show_command(app);
   add_channel_command(app);
+  add_pipeline_command(app);
   add_node_command(app);
 }
 

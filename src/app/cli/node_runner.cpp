@@ -4,7 +4,6 @@
 
 #include <csignal>
 
-#include "adapters/directory/directory_client.h"
 #include "app/admin/metrics_server.h"
 #include "app/cli/address_flags.h"
 #include "app/cli/data_directory.h"
@@ -136,6 +135,7 @@ class NodeRunner::Impl {
   std::optional<TlsFiles> tls_files;
   /// Set while the role runs.
   std::function<void()> start_drain;
+  decltype(DirectoryClientOptions::check_stage) check_stage;
   bool is_lost = false;
   /// Of the certificates that were loaded, which a renewed file does not change.
   std::optional<int64_t> certificate_expiry;
@@ -163,6 +163,10 @@ EventLoop& NodeRunner::get_loop() { return impl_->loop; }
 
 std::optional<TlsFiles> NodeRunner::get_tls_files() const { return impl_->tls_files; }
 
+void NodeRunner::set_stage_checker(decltype(DirectoryClientOptions::check_stage) check_stage) {
+  impl_->check_stage = std::move(check_stage);
+}
+
 Directory& NodeRunner::get_directory() {
   if (impl_->directory) return *impl_->directory;
   return impl_->directory.emplace(
@@ -179,6 +183,7 @@ Directory& NodeRunner::get_directory() {
                 impl_->loop.stop();
               },
           .base_urls = list_base_urls(impl_->flags, impl_->loop),
+          .check_stage = impl_->check_stage,
           .measure_stolen_share = [meter = StealMeter()]() mutable { return meter.measure_share(); }});
 }
 

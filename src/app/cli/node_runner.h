@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "adapters/directory/directory.h"
+#include "adapters/directory/directory_client.h"
 #include "adapters/directory/service.h"
 #include "app/config/config.h"
 #include "base/net/tls.h"
@@ -53,6 +53,8 @@ class NodeRunner {
   /// Absolute. Roles keep their files in subdirectories.
   const std::filesystem::path& get_data_directory() const;
   EventLoop& get_loop();
+  /// See DirectoryClientOptions::check_stage. It applies only before the first get_directory().
+  void set_stage_checker(decltype(DirectoryClientOptions::check_stage) check_stage);
   /// Created on first use, so a coordinator has none.
   Directory& get_directory();
 

@@ -3,6 +3,7 @@
 #include "adapters/stage/media_stage_configs.h"
 #include "adapters/stage/program_launcher.h"
 #include "adapters/stage/stage_check.h"
+#include "adapters/stage/stage_check_queue.h"
 #include "app/cli/commands.h"
 #include "app/cli/node_runner.h"
 #include "base/core/program_paths.h"
@@ -29,14 +30,8 @@ void check_stage(ProgramLauncher& launcher, const PipelineConfig& pipeline, cons
   check_stage_position(stage.name, stage.config,
                        {stage.source, !stage.input.empty(), is_analyser(pipeline, stage)});
   if (!stage.is_checked_at_start) return;
-  const auto& languages = stage.supported_languages.empty() ? pipeline.languages : stage.supported_languages;
-  for (const std::string& language :
-       std::span(languages).first(stage.is_per_language ? languages.size() : 1)) {
-    const std::string track_name = stage.is_per_language ? stage.name + "." + language : stage.name;
-    check_stage_program(launcher,
-                        {.format = pipeline.format,
-                         .track = {.name = track_name, .source = stage.source, .stage = stage.config}});
-  }
+  for (TrackConfig& track : list_trial_tracks(pipeline, stage))
+    check_stage_program(launcher, {.format = pipeline.format, .track = std::move(track)});
 }
 
 void check_stage_parameters(ProgramLauncher& launcher, const PipelineConfig& pipeline, Source pool) {
@@ -71,6 +66,8 @@ void run_processor(const ProcessorFlags& flags) {
     check_stage_parameters(launcher, pipeline, pool);
     if (pool == Source::video) keep_spare_programs(launcher, pipeline);
   }
+  StageCheckQueue stage_checks(loop, launcher);
+  runner.set_stage_checker(std::bind_front(&StageCheckQueue::add_check, &stage_checks));
   ThreadPoolOptions pool_options = runner.get_config().processor;
   pool_options.thread_count = flags.core_count;
   ThreadPool thread_pool(loop, pool_options);

@@ -165,6 +165,7 @@ Config read_config(const ConfigTable& root) {
   Config config;
   read_policy(root.get_table("cluster"), config.policy);
   config.policy.pipelines = read_pipelines(root);
+  config.policy.parse_pipeline = [](const std::string& text) { return parse_pipeline(text, "pipeline"); };
   read_storage(root.get_table("storage"), config.storage);
   read_event_loops(root, config.event_loops);
   read_edge(root.get_table("edge"), config.edge);

@@ -131,7 +131,26 @@ std::vector<PipelineConfig> read_pipelines(const ConfigTable& root) {
   add_pipeline(read_synthetic_pipeline(root.get_table("work")));
   add_pipeline(make_media_pipeline());
   add_pipeline(make_dubbed_pipeline());
+  const ConfigTable cluster = root.get_table("cluster");
+  if (std::string name; cluster.read("default_pipeline", name)) {
+    const auto pipeline = std::ranges::find(pipelines, name, &PipelineConfig::name);
+    if (pipeline == pipelines.end()) cluster.reject_key("default_pipeline", "no pipeline has this name");
+    std::rotate(pipelines.begin(), pipeline, pipeline + 1);
+  }
   return pipelines;
+}
+
+PipelineConfig parse_pipeline(const std::string& text, const std::string& source_name) {
+  try {
+    const ConfigTable root = ConfigTable::parse_text(text, source_name);
+    const std::vector<ConfigTable> tables = root.get_tables("pipelines");
+    if (tables.size() != 1) root.reject_key("pipelines", "expected exactly one [[pipelines]] table");
+    PipelineConfig pipeline = read_pipeline(tables.front());
+    root.reject_unknown_keys();
+    return pipeline;
+  } catch (const ConfigError& error) {
+    throw std::invalid_argument(error.what());
+  }
 }
 
 }  // namespace tracksplit

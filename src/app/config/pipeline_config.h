@@ -11,5 +11,7 @@ void read_synthetic_work(const ConfigTable& table, Source source, SyntheticWork&
 
 /// Returns the [[pipelines]] of `root`, followed by the built-in pipelines that they do not replace.
 std::vector<PipelineConfig> read_pipelines(const ConfigTable& root);
+/// `text` is TOML with one [[pipelines]] table. Throws std::invalid_argument.
+PipelineConfig parse_pipeline(const std::string& text, const std::string& source_name);
 
 }  // namespace tracksplit

@@ -24,7 +24,7 @@ struct ListQuery {
   bool operator==(const ListQuery&) const = default;
 };
 
-enum class ResourceKind : uint8_t { show, channel };
+enum class ResourceKind : uint8_t { show, channel, pipeline };
 /// `patch` applies a JSON merge patch.
 enum class ResourceMethod : uint8_t { get, list, put, patch, remove };
 
@@ -36,6 +36,7 @@ struct ResourceRequest {
   ResourceKind kind = ResourceKind::show;
   ResourceMethod method = ResourceMethod::get;
   std::string name;
+  /// JSON; for a pipeline, TOML.
   std::string body;
   ListQuery query;
 };

@@ -72,7 +72,7 @@ ActiveCoordinator::ActiveCoordinator(Runtime& runtime, LinkPool& links, const Cl
     : runtime_(runtime),
       links_(links),
       counters_(counters),
-      state_(policy, stored_snapshot),
+      state_(policy, stored_snapshot, IntentStore(stored_entries, signer.get_record_signer())),
       monitor_(runtime, state_, monitor_options, stored_entries),
       registry_(state_),
       lifecycle_(std::in_place, state_, counters),
@@ -85,7 +85,6 @@ ActiveCoordinator::ActiveCoordinator(Runtime& runtime, LinkPool& links, const Cl
       last_commit_observed_time_(runtime.get_observed_time()),
       is_first_leader_(is_first_leader),
       may_need_branch_(std::ranges::count(stored_snapshot.nodes, Role::merger, &NodeEntry::role) != 0) {
-  state_.get_intents() = IntentStore(stored_entries, publisher_.get_signer().get_record_signer());
   if (!is_serving_) base_version_.cluster_id = generate_nonzero_random(runtime);
 }
 
@@ -332,8 +331,9 @@ void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
   const auto subscriber = publisher_.get_subscribers().find(link_id);
   if (subscriber == publisher_.get_subscribers().end()) return;
   const NodeId node = subscriber->second.node;
-  dispatch_frame<OpenChannel, ReportChannel, RequestTakeover, ReportLoad, ReportActivity, RepeatActivity>(
-      frame, [&](const auto& message) { handle_message(link_id, node, message); });
+  dispatch_frame<OpenChannel, ReportChannel, RequestTakeover, ReportLoad, ReportActivity, RepeatActivity,
+                 CheckStageReply>(frame,
+                                  [&](const auto& message) { handle_message(link_id, node, message); });
 }
 
 void ActiveCoordinator::end_session(LinkId link, LinkLoss loss) {
@@ -387,6 +387,11 @@ void ActiveCoordinator::handle_message(LinkId link, NodeId node, const OpenChann
   // The starts of a burst share a pass over the nodes.
   if (runtime_.now() >= next_suspicion_time_) update_suspicions();
   lifecycle_->open_channel(apply_show_settings(state_, message.request), node, send_reply);
+}
+
+void ActiveCoordinator::send_stage_check(NodeId processor, const CheckStage& check) {
+  const auto link_id = node_links_.find(processor);
+  if (Link* link = link_id != node_links_.end() ? links_.find(link_id->second) : nullptr) link->send(check);
 }
 
 void ActiveCoordinator::update_suspicions() {

@@ -89,6 +89,10 @@ class ActiveCoordinator {
   void handle_message(LinkId /*link*/, NodeId node, const RepeatActivity& message) {
     monitor_.add_report(node, message);
   }
+  void handle_message(LinkId /*link*/, NodeId node, const CheckStageReply& message) {
+    resources_.handle_stage_reply(node, message);
+  }
+  void send_stage_check(NodeId processor, const CheckStage& check);
   /// Returns false, and sends nothing, while the channel of `reply` is not committed as live, with its latest
   /// reservation.
   bool try_send_reply(LinkId link, OpenChannelReply& reply);
@@ -112,7 +116,8 @@ class ActiveCoordinator {
   NodeRegistry registry_;
   std::optional<ChannelLifecycle> lifecycle_;
   ParameterChanges parameter_changes_{state_};
-  ResourceService resources_{state_, monitor_, parameter_changes_};
+  ResourceService resources_{state_, monitor_, parameter_changes_,
+                             std::bind_front(&ActiveCoordinator::send_stage_check, this)};
   ReplicaMover mover_;
   DiskSpaceShedder disk_space_shedder_{state_};
   MissingConfigs missing_configs_{state_};

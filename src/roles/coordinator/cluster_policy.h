@@ -1,5 +1,8 @@
 #pragma once
 
+#include <functional>
+#include <stdexcept>
+
 #include "roles/coordinator/admission/processor_capacity.h"
 #include "roles/coordinator/pipelines/builtin_pipelines.h"
 
@@ -8,6 +11,11 @@ namespace tracksplit {
 /// The part of the cluster configuration that the active coordinator applies.
 struct ClusterPolicy {
   std::vector<PipelineConfig> pipelines{make_synthetic_pipeline()};
+  /// Reads the text of a stored pipeline. Throws std::invalid_argument.
+  std::function<PipelineConfig(const std::string&)> parse_pipeline =
+      [](const std::string&) -> PipelineConfig {
+    throw std::invalid_argument("this coordinator cannot read pipelines");
+  };
   /// Only with credentials: the pipeline for publish tokens that name none, or empty if they get none.
   std::optional<std::string> publish_pipeline;
   /// The base URLs of shows, such as those of a load balancer or a CDN. Empty selects those of a node.

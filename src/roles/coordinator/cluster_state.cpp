@@ -79,8 +79,9 @@ ClusterEvent make_node_event(const char* type, const NodeEntry& node, std::strin
   return {.type = type, .node = node.name, .text = fmt::format("node {:?} {}", node.name, predicate)};
 }
 
-ClusterState::ClusterState(ClusterPolicy policy, DirectoryUpdate committed_snapshot)
+ClusterState::ClusterState(ClusterPolicy policy, DirectoryUpdate committed_snapshot, IntentStore intents)
     : policy_(std::move(policy)),
+      intents_(std::move(intents)),
       next_channel_id_(committed_snapshot.next_channel_id),
       taken_next_channel_id_(next_channel_id_),
       cluster_version_(std::max(committed_snapshot.cluster_version, min_peer_protocol_version)) {

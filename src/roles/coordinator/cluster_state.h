@@ -105,7 +105,7 @@ ClusterEvent make_node_event(const char* type, const NodeEntry& node, std::strin
 /// reservations that follow from it. Every change goes through here, so the two cannot diverge.
 class ClusterState {
  public:
-  ClusterState(ClusterPolicy policy, DirectoryUpdate committed_snapshot);
+  ClusterState(ClusterPolicy policy, DirectoryUpdate committed_snapshot, IntentStore intents = {});
 
   /// The clock for the active coordinator's decisions. It starts at zero with the election, and does not
   /// advance while the coordinator cannot commit, so its own outage causes no timeout of a node or a channel.
@@ -113,6 +113,8 @@ class ClusterState {
   void advance_time(Duration duration) { now_ += duration; }
 
   const ClusterPolicy& get_policy() const { return policy_; }
+  /// Applies to the broadcasts that start from now on.
+  void set_pipelines(std::vector<PipelineConfig> pipelines) { policy_.pipelines = std::move(pipelines); }
   const DirectoryView& get_view() const { return view_; }
   IntentStore& get_intents() { return intents_; }
   const IntentStore& get_intents() const { return intents_; }

@@ -42,11 +42,13 @@ json make_parameters_patch(const ClusterState& state, const Show& show, const Ad
 }  // namespace
 
 ResourceService::ResourceService(ClusterState& state, const ClusterMonitor& monitor,
-                                 ParameterChanges& parameter_changes)
+                                 ParameterChanges& parameter_changes, StageTrials::Sender send_check)
     : state_(state),
       monitor_(monitor),
-      shows_(std::make_unique<ShowUpdater>(state, parameter_changes,
-                                           [&monitor] { return monitor.get_unix_time(); })) {}
+      trials_(state, std::move(send_check), monitor.get_unix_time() / 1us),
+      pipelines_(state, trials_, std::bind_front(&ClusterMonitor::get_unix_time, &monitor)),
+      shows_(std::make_unique<ShowUpdater>(state, parameter_changes, trials_,
+                                           std::bind_front(&ClusterMonitor::get_unix_time, &monitor))) {}
 
 ResourceService::~ResourceService() = default;
 
@@ -55,6 +57,7 @@ void ResourceService::handle_request(const ResourceRequest& request, const Reply
     require_condition(request.query.max_count >= 1 && request.query.max_count <= max_list_page_size,
                       "limit={} is not within 1 to {}", request.query.max_count, max_list_page_size);
     if (request.kind == ResourceKind::show) return handle_show_request(request, on_reply);
+    if (request.kind == ResourceKind::pipeline) return handle_pipeline_request(request, on_reply);
     require_condition(request.kind == ResourceKind::channel && request.method == ResourceMethod::list,
                       "unknown kind={} or method={}", to_integer(request.kind), to_integer(request.method));
     on_reply(make_document_reply(list_channels(state_, monitor_.get_channels(), request.query)));
@@ -99,6 +102,36 @@ AdminReply ResourceService::get_show(const std::string& name) const {
   return make_document_reply(describe_show(state_, name, *show));
 }
 
+void ResourceService::handle_pipeline_request(const ResourceRequest& request, const ReplyHandler& on_reply) {
+  if (request.method == ResourceMethod::list) {
+    json pipelines = json::array();
+    for (const PipelineConfig& pipeline : state_.get_policy().pipelines) {
+      json& summary = pipelines.emplace_back(pipelines_.describe_pipeline(pipeline));
+      summary.erase("toml");
+      summary.erase("stages");
+    }
+    return on_reply(make_document_reply({{"pipelines", std::move(pipelines)}}));
+  }
+  validate_name("pipeline name", request.name, max_identifier_size, "-_");
+  if (request.method == ResourceMethod::get) return on_reply(get_pipeline(request.name));
+  if (request.method == ResourceMethod::remove) {
+    const AdminReply reply = pipelines_.remove_pipeline(request.name);
+    return on_reply(reply.outcome == AdminOutcome::ok ? make_document_reply({{"message", reply.message}})
+                                                      : reply);
+  }
+  require_condition(request.method == ResourceMethod::put, "unknown method={}", to_integer(request.method));
+  pipelines_.put_pipeline(request.name, request.body,
+                          [this, name = request.name, on_reply](const AdminReply& reply) {
+                            on_reply(reply.outcome == AdminOutcome::ok ? get_pipeline(name) : reply);
+                          });
+}
+
+AdminReply ResourceService::get_pipeline(const std::string& name) const {
+  const PipelineConfig* pipeline = find_pipeline(state_.get_policy().pipelines, name);
+  if (pipeline == nullptr) return {AdminOutcome::not_found, fmt::format("no pipeline is named {:?}", name)};
+  return make_document_reply(pipelines_.describe_pipeline(*pipeline));
+}
+
 bool ResourceService::handle_channel_command(const AdminRequest& request, const ReplyHandler& on_reply) {
   const bool is_edit =
       request.action == AdminAction::set_parameters || request.action == AdminAction::set_priority;
@@ -126,6 +159,9 @@ bool ResourceService::handle_channel_command(const AdminRequest& request, const 
 
 void ResourceService::handle_report(const ChannelReport& report) { shows_->handle_report(report); }
 
-void ResourceService::check_timeouts() { shows_->check_timeouts(); }
+void ResourceService::check_timeouts() {
+  trials_.check_timeouts();
+  shows_->check_timeouts();
+}
 
 }  // namespace tracksplit

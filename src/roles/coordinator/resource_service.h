@@ -5,17 +5,19 @@
 #include "protocol/peer/resource_messages.h"
 #include "roles/coordinator/channels/parameter_changes.h"
 #include "roles/coordinator/monitoring/cluster_monitor.h"
+#include "roles/coordinator/pipelines/pipeline_catalog.h"
 
 namespace tracksplit {
 
 class ShowUpdater;
 
-/// Answers the operator's requests about shows and lists. No reply is committed yet.
+/// Answers the operator's requests about shows, pipelines and lists. No reply is committed yet.
 class ResourceService {
  public:
   using ReplyHandler = ParameterChanges::ReplyHandler;
 
-  ResourceService(ClusterState& state, const ClusterMonitor& monitor, ParameterChanges& parameter_changes);
+  ResourceService(ClusterState& state, const ClusterMonitor& monitor, ParameterChanges& parameter_changes,
+                  StageTrials::Sender send_check);
   ~ResourceService();
 
   void handle_request(const ResourceRequest& request, const ReplyHandler& on_reply);
@@ -23,15 +25,21 @@ class ResourceService {
   /// and does nothing, for any other request.
   bool handle_channel_command(const AdminRequest& request, const ReplyHandler& on_reply);
   void handle_report(const ChannelReport& report);
+  void handle_stage_reply(NodeId node, const CheckStageReply& reply) { trials_.handle_reply(node, reply); }
   void check_timeouts();
 
  private:
   /// Throws std::invalid_argument.
   void handle_show_request(const ResourceRequest& request, const ReplyHandler& on_reply);
   AdminReply get_show(const std::string& name) const;
+  /// Throws std::invalid_argument.
+  void handle_pipeline_request(const ResourceRequest& request, const ReplyHandler& on_reply);
+  AdminReply get_pipeline(const std::string& name) const;
 
   ClusterState& state_;
   const ClusterMonitor& monitor_;
+  StageTrials trials_;
+  PipelineCatalog pipelines_;
   std::unique_ptr<ShowUpdater> shows_;
 };
 

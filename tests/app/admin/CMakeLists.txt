@@ -1,3 +1,3 @@
 add_component_test(admin tracksplit_admin tracksplit_etcd tracksplit_launcher PROPERTIES PROCESSORS 4 LABELS cluster)
-add_dependencies(admin_test tracksplit)
+add_dependencies(admin_test tracksplit stage_programs)
 target_compile_definitions(admin_test PRIVATE TRACKSPLIT_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
 #include <regex>
 
 #include "adapters/status/duration_histogram.h"
@@ -67,6 +68,18 @@ std::vector<std::string> find_schema_mismatches(const json& document, json schem
                       std::back_inserter(paths));
   }
   return paths;
+}
+
+/// Returns the pipeline "news".
+std::string make_pipeline_text(std::string_view video_kind, std::string_view video_parameters) {
+  return fmt::format(R"([[pipelines]]
+name = "news"
+format = "h264_aac"
+audio_output = "audio"
+caption_output = ""
+stages = [{{name = "video", source = "video", kind = "{}", cpu_us = 1, max_latency_ms = 500, parameters = {{{}}}}},
+          {{name = "audio", kind = "denoise", cpu_us = 1, max_latency_ms = 500}}])",
+                     video_kind, video_parameters);
 }
 
 class AdminTest : public testing::Test {
@@ -198,6 +211,8 @@ TEST_F(AdminTest, DrainsAndRemovesNodes) {
 
 TEST_F(AdminTest, CommandsAndApiExplainAFallback) {
   start_cluster();
+  ASSERT_EQ(call_api("PUT", "/v1/pipelines/news", make_pipeline_text("face_blur", "")).status, 200);
+  ASSERT_EQ(call_api("PUT", "/v1/shows/news", R"({"pipeline": "synthetic"})").status, 200);
   const Command publisher = start_publisher();
   ASSERT_TRUE(wait_for_command({"channel", "list"}, " live "));
   cluster_->kill_nodes({"video-processor-0", "audio-processor-0"});
@@ -205,7 +220,6 @@ TEST_F(AdminTest, CommandsAndApiExplainAFallback) {
   ASSERT_TRUE(wait_for_command({"channel", "inspect", "news"}, cause));
   EXPECT_TRUE(wait_for_command({"status"}, "! in fallback: news"));
 
-  ASSERT_EQ(call_api("PUT", "/v1/shows/news", R"({"pipeline": "synthetic"})").status, 200);
   const json document = call_api("GET", "/openapi.json").parse();
   for (const auto& [pattern, operations] : document["paths"].items()) {
     if (!operations.contains("get")) continue;
@@ -261,6 +275,25 @@ TEST_F(AdminTest, AShowDecidesItsBroadcastsAndNamesTheirUrls) {
   EXPECT_EQ(call_api("GET", "/v1/nodes?role=merger&limit=2").parse()["nodes"].size(), 2);
   EXPECT_TRUE(wait_for_command({"show", "delete", "shop"}, "is deleted"));
   EXPECT_EQ(call_api("GET", "/v1/shows/shop").status, 404);
+}
+
+TEST_F(AdminTest, ProcessorsCheckPipelinesAndShowsBeforeTheyAreStored) {
+  start_cluster();
+  EXPECT_THAT(call_api("PUT", "/v1/pipelines/news", make_pipeline_text("absent", "")).body,
+              HasSubstr("tracksplit-stage-absent"));
+  EXPECT_THAT(call_api("PUT", "/v1/pipelines/news", make_pipeline_text("face_blur", "colour = 1")).body,
+              HasSubstr("unknown parameter colour"));
+  EXPECT_THAT(
+      call_api("PUT", "/v1/shows/shop", R"({"parameters": {"video": {"overlay_image": "/absent.png"}}})")
+          .body,
+      HasSubstr("/absent.png"));
+  EXPECT_EQ(call_api("GET", "/v1/pipelines/news").status, 404);
+  const TemporaryDirectory directory;
+  std::ofstream(directory.get_path() / "news.toml")
+      << make_pipeline_text("face_blur", R"(overlay_text = "5")");
+  EXPECT_TRUE(wait_for_command({"pipeline", "put", directory.get_path() / "news.toml"}, "face_blur  video"));
+  EXPECT_TRUE(wait_for_command({"pipeline", "list"}, "news"));
+  EXPECT_TRUE(wait_for_command({"pipeline", "delete", "news"}, "is deleted"));
 }
 
 TEST_F(AdminTest, AScopedTokenManagesOnlyItsShowsAndIssuesTheirTokens) {

@@ -119,7 +119,11 @@ void ControlPlaneTest::start_node(TestNode& node) {
                                         .coordinator_addresses = coordinator_addresses_,
                                         .cache = node.cache,
                                         .store_cache = [&node](const Bytes& cache) { node.cache = cache; },
-                                        .on_drain_request = [&node] { node.directory->announce_drain(); }});
+                                        .on_drain_request = [&node] { node.directory->announce_drain(); },
+                                        .check_stage =
+                                            [this](const CheckStage& check, const auto& on_reply) {
+                                              if (const auto reply = check_stage_(check)) on_reply(*reply);
+                                            }});
   node.directory->start(
       node.entry,
       {.on_channel_change = [this, &node](ChannelId id) { follow_channel(node, id); },

@@ -102,6 +102,9 @@ class ControlPlaneTest : public testing::Test {
   TestNode* edge_ = nullptr;
   /// Changes a report before it is sent.
   std::function<void(ChannelReport&)> edit_report_;
+  /// How processors answer a check, if they do.
+  std::function<std::optional<CheckStageReply>(const CheckStage&)> check_stage_ =
+      [](const CheckStage& check) { return CheckStageReply{check.serial}; };
   /// What the leader of each channel reports.
   OutputActivity output_activity_{.input_age = 0us, .output_age = 0us};
   /// What each edge reports.

@@ -67,4 +67,18 @@ bool has_track(const PipelineConfig& pipeline, const PipelineStage& stage, const
   return !is_private(pipeline, stage) || (input != nullptr && input->name == pipeline.original_output);
 }
 
+bool can_run_without_units(const PipelineStage& stage) {
+  return stage.is_checked_at_start || is_bundled_program(stage.config);
+}
+
+std::vector<TrackConfig> list_trial_tracks(const PipelineConfig& pipeline, const PipelineStage& stage) {
+  const TrackConfig track{.name = stage.name, .source = stage.source, .stage = stage.config};
+  if (!stage.is_per_language) return {track};
+  std::vector<TrackConfig> tracks;
+  for (const std::string& language :
+       stage.supported_languages.empty() ? pipeline.languages : stage.supported_languages)
+    tracks.emplace_back(track).name += '.' + language;
+  return tracks;
+}
+
 }  // namespace tracksplit

@@ -68,5 +68,9 @@ bool is_private(const PipelineConfig& pipeline, const PipelineStage& stage);
 /// False if the track of `stage` for `language`, or one that it reads, would pass audio on as captions or as
 /// another language, or would pass on the input of a private stage.
 bool has_track(const PipelineConfig& pipeline, const PipelineStage& stage, const std::string& language);
+/// The stage's program reports invalid parameters when it gets no unit, and then exits.
+bool can_run_without_units(const PipelineStage& stage);
+/// Returns a track of `stage` for each language that it supports, or one if it does not run per language.
+std::vector<TrackConfig> list_trial_tracks(const PipelineConfig& pipeline, const PipelineStage& stage);
 
 }  // namespace tracksplit

@@ -23,7 +23,18 @@ json compute_stage_parameters(const Show& show, const std::string& name, const S
   return parameters;
 }
 
-/// Refuses what would have no effect, because the operator may rely on it.
+void set_stage_parameters(const ClusterState& state, const Show& show, ChannelConfig& config) {
+  for (StageChange& stage : list_stage_changes(state, show, config)) {
+    // They count as the first change, which a later incarnation of the broadcast inherits.
+    const ParameterChange change{1, find_stage_tracks(config, stage.stage), std::move(stage.parameters)};
+    check_parameters_size(config, change);
+    for (const TrackIndex index : change.tracks) change.apply_to(config.tracks[index].stage);
+    config.parameter_change.version = change.version;
+  }
+}
+
+}  // namespace
+
 void check_parameters_apply(const Show& show, const PipelineConfig& pipeline) {
   for (const auto& [name, parameters] : show.parameters.items()) {
     const PipelineStage* stage = find_stage(pipeline, name);
@@ -44,18 +55,6 @@ void check_parameters_apply(const Show& show, const PipelineConfig& pipeline) {
                       "{:?}: pipeline {:?} has no stage that reads it", field, pipeline.name);
   }
 }
-
-void set_stage_parameters(const ClusterState& state, const Show& show, ChannelConfig& config) {
-  for (StageChange& stage : list_stage_changes(state, show, config)) {
-    // They count as the first change, which a later incarnation of the broadcast inherits.
-    const ParameterChange change{1, find_stage_tracks(config, stage.stage), std::move(stage.parameters)};
-    check_parameters_size(config, change);
-    for (const TrackIndex index : change.tracks) change.apply_to(config.tracks[index].stage);
-    config.parameter_change.version = change.version;
-  }
-}
-
-}  // namespace
 
 const char* find_parameter_field(std::string_view kind) {
   if (kind == get_face_blur_config().kind || kind == "render") return "blur";
@@ -134,6 +133,24 @@ std::vector<StageChange> list_stage_changes(const ClusterState& state, const Sho
     if (parameters != parse_stage_parameters(current)) changes.push_back({name, parameters.dump()});
   }
   return changes;
+}
+
+std::vector<CheckStage> list_stage_checks(const ClusterState& state, const Show& show, const Show* stored) {
+  const PipelineConfig& pipeline = *find_pipeline(state.get_policy().pipelines, show.settings.pipeline);
+  const bool has_same_pipeline = stored != nullptr && stored->settings.pipeline == pipeline.name;
+  std::vector<CheckStage> checks;
+  for (PipelineStage stage : pipeline.stages) {
+    if (!can_run_without_units(stage) && stage.config.kind != synthetic_stage_kind) continue;
+    const json parameters = compute_stage_parameters(show, stage.name, stage.config);
+    if (parameters ==
+        compute_stage_parameters(has_same_pipeline ? *stored : Show{}, stage.name, stage.config))
+      continue;
+    stage.config.parameters = parameters.dump();
+    checks.push_back({.format = pipeline.format,
+                      .track = list_trial_tracks(pipeline, stage).front(),
+                      .runs_program = true});
+  }
+  return checks;
 }
 
 }  // namespace tracksplit

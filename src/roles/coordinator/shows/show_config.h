@@ -2,11 +2,12 @@
 
 // How a show decides the configuration of its broadcasts.
 
-#include "base/core/channel_config.h"
+#include "protocol/peer/stage_check_messages.h"
 
 namespace tracksplit {
 
 class ClusterState;
+struct PipelineConfig;
 struct Show;
 
 /// Returns `request` with the settings of the show of its name, if there is one. A running broadcast keeps
@@ -21,6 +22,11 @@ int16_t get_show_priority(const ClusterState& state, const std::string& name);
 /// Sets an omitted pipeline, so that no token can choose one. Throws std::invalid_argument if no broadcast
 /// could start with `show`.
 void complete_show(const ClusterState& state, const std::string& name, Show& show);
+/// Throws std::invalid_argument for a parameter that would have no effect, because the operator may rely on
+/// it.
+void check_parameters_apply(const Show& show, const PipelineConfig& pipeline);
+/// Returns a check for each stage whose parameters the complete `show` changes. `stored` may be null.
+std::vector<CheckStage> list_stage_checks(const ClusterState& state, const Show& show, const Show* stored);
 
 struct StageChange {
   std::string stage;

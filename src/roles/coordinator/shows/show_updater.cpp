@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/core/channel_settings.h"
 #include "roles/coordinator/channels/stage_parameters.h"
 #include "roles/coordinator/shows/show_config.h"
 
@@ -12,6 +13,8 @@ constexpr size_t max_waiting_edit_count = 16;
 constexpr size_t max_show_size = size_t{192} << 10;
 /// A ChannelConfig::show_version that no show has.
 constexpr uint64_t unsettled_show_version = 1;
+/// A file that the parameters name can change.
+constexpr Duration passed_check_lifetime = 60s;
 constexpr Duration min_retry_delay = 1s;
 constexpr Duration max_retry_delay = 60s;
 
@@ -73,9 +76,9 @@ void ShowUpdater::advance_update(const std::string& name) {
 void ShowUpdater::handle_change_result(Update& update, const AdminReply& result) {
   const Phase phase = std::exchange(update.phase, Phase::idle);
   const ChannelEntry* channel = state_.get_view().find_channel(update.changed_channel);
-  if (result.outcome == AdminOutcome::ok || channel == nullptr || channel->state != ChannelState::live)
-    return;
-  if (phase == Phase::trying_edit) {
+  const bool has_ended = channel == nullptr || channel->state != ChannelState::live;
+  if (result.outcome == AdminOutcome::ok || (has_ended && phase != Phase::checking_edit)) return;
+  if (phase != Phase::following_show) {
     // follow_show then reverts the stages that have accepted the edit.
     update.edits.front().on_reply(result);
     return update.edits.pop_front();
@@ -114,8 +117,12 @@ std::optional<AdminReply> ShowUpdater::advance_edit(const std::string& name, Upd
                                     IntentStore::max_value_count, IntentStore::max_total_size >> 20)};
     }
     const ChannelEntry* channel = find_live_channel(name);
-    if (channel != nullptr && has_input(*channel) &&
-        start_next_change(*channel, *show, update, Phase::trying_edit))
+    const bool is_on_air = channel != nullptr && has_input(*channel);
+    // The broadcast cannot try the parameters of another pipeline.
+    const bool needs_trial =
+        !is_on_air || get_effective_settings(*channel->config).pipeline != show->settings.pipeline;
+    if ((needs_trial && start_trial(name, *show, stored ? &*stored : nullptr, update)) ||
+        (is_on_air && start_next_change(*channel, *show, update, Phase::trying_edit)))
       return std::nullopt;
   }
   if (!stored || value != intents.find_value(key)->value)
@@ -124,6 +131,35 @@ std::optional<AdminReply> ShowUpdater::advance_edit(const std::string& name, Upd
   // The reply describes the broadcast with its new priority.
   if (update.edits.size() == 1) follow_show(name, update);
   return AdminReply{};
+}
+
+bool ShowUpdater::start_trial(const std::string& name, const Show& show, const Show* stored, Update& update) {
+  if (std::exchange(update.edits.front().has_had_trial, true)) return false;
+  if (state_.now() >= passed_checks_end_time_) {
+    passed_checks_.clear();
+    passed_checks_end_time_ = state_.now() + passed_check_lifetime;
+  }
+  StageTrials::Trial trial;
+  std::set<size_t> hashes;
+  for (CheckStage& check : list_stage_checks(state_, show, stored)) {
+    const size_t hash = std::hash<std::string>()(check.track.stage.kind + ' ' + check.track.stage.parameters);
+    if (passed_checks_.contains(hash)) continue;
+    hashes.insert(hash);
+    trial.checks.push_back(std::move(check));
+  }
+  if (trial.checks.empty()) return false;
+  update.phase = Phase::checking_edit;
+  const auto has_started = std::make_shared<bool>(false);
+  trials_.start_trial(trial, [=, this, &update](AdminReply result) {
+    const bool is_accepted = result.outcome == AdminOutcome::ok;
+    update.change_result = std::move(result);
+    // Without a processor the trial ends at once, and has shown nothing.
+    if (!*has_started) return;
+    if (is_accepted) passed_checks_.insert(hashes.begin(), hashes.end());
+    advance_update(name);
+  });
+  *has_started = true;
+  return true;
 }
 
 bool ShowUpdater::start_next_change(const ChannelEntry& channel, const Show& show, Update& update,

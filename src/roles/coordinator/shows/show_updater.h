@@ -3,12 +3,14 @@
 #include <deque>
 
 #include "roles/coordinator/channels/parameter_changes.h"
+#include "roles/coordinator/pipelines/stage_trials.h"
 #include "roles/coordinator/shows/show.h"
 
 namespace tracksplit {
 
 /// Stores the edits of shows, one at a time for each name, and keeps live broadcasts in step with them.
-/// A live broadcast gets the new stage parameters first, so that no show keeps what a stage has rejected.
+/// The live broadcast, or else a processor, tries new stage parameters first, so that no show keeps what a
+/// stage rejects.
 class ShowUpdater {
  public:
   /// Returns the edited show, or nothing to delete it. It may run several times. Throws
@@ -16,9 +18,12 @@ class ShowUpdater {
   using EditFunction = std::function<std::optional<Show>(const Show*)>;
   using ReplyHandler = ParameterChanges::ReplyHandler;
 
-  ShowUpdater(ClusterState& state, ParameterChanges& parameter_changes,
+  ShowUpdater(ClusterState& state, ParameterChanges& parameter_changes, StageTrials& trials,
               std::function<Duration()> get_unix_time)
-      : state_(state), parameter_changes_(parameter_changes), get_unix_time_(std::move(get_unix_time)) {}
+      : state_(state),
+        parameter_changes_(parameter_changes),
+        trials_(trials),
+        get_unix_time_(std::move(get_unix_time)) {}
 
   /// With `must_exist`, the reply is not_found unless the show exists. It has no message if it is ok.
   void edit_show(const std::string& name, bool must_exist, EditFunction edit, ReplyHandler on_reply);
@@ -31,10 +36,12 @@ class ShowUpdater {
     bool must_exist = false;
     EditFunction apply;
     ReplyHandler on_reply;
+    bool has_had_trial = false;
   };
 
-  /// A change of parameters is for the first edit, or else towards the stored show.
-  enum class Phase : uint8_t { idle, trying_edit, following_show };
+  /// What an update waits for: a processor or the broadcast that tries the first edit, or the broadcast on
+  /// its way to the stored show.
+  enum class Phase : uint8_t { idle, checking_edit, trying_edit, following_show };
 
   struct Update {
     std::deque<Edit> edits;
@@ -51,6 +58,8 @@ class ShowUpdater {
   void handle_change_result(Update& update, const AdminReply& result);
   /// Returns nothing while the edit waits for the broadcast.
   std::optional<AdminReply> advance_edit(const std::string& name, Update& update);
+  /// Returns whether a processor must first accept the parameters of `show`.
+  bool start_trial(const std::string& name, const Show& show, const Show* stored, Update& update);
   /// Returns whether `channel` must change before it has the parameters of `show`.
   bool start_next_change(const ChannelEntry& channel, const Show& show, Update& update, Phase phase);
   /// Returns false while it waits.
@@ -59,8 +68,12 @@ class ShowUpdater {
 
   ClusterState& state_;
   ParameterChanges& parameter_changes_;
+  StageTrials& trials_;
   std::function<Duration()> get_unix_time_;
   std::map<std::string, Update> updates_;
+  /// Hashes of the checks that processors have recently passed. Many shows share their parameters.
+  std::set<size_t> passed_checks_;
+  Instant passed_checks_end_time_;
 };
 
 }  // namespace tracksplit
