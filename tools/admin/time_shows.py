@@ -22,6 +22,15 @@ ADMIN_PORT = 8081
 SHOW = {"languages": ["es", "fr"], "playout_delay_ms": 2000, "blur": "off",
         "glossary": ["AquaPure", "SUMMER20"], "parameters": {"video": {"overlay_text": "29,99"}}}
 
+PIPELINE = """[[pipelines]]
+name = "plain"
+format = "h264_aac"
+audio_output = "audio"
+caption_output = ""
+stages = [{name = "video", source = "video", kind = "face_blur", cpu_us = 8500, max_latency_ms = 500},
+          {name = "audio", kind = "denoise", cpu_us = 700, max_latency_ms = 500}]
+"""
+
 
 class AdminApi:
     """Keeps one connection for each thread."""
@@ -34,7 +43,8 @@ class AdminApi:
     def call(self, method: str, path: str, body: object = None) -> object:
         if not hasattr(self.local, "connection"):
             self.local.connection = http.client.HTTPSConnection("127.0.0.1", ADMIN_PORT, context=self.context)
-        self.local.connection.request(method, path, None if body is None else json.dumps(body), self.headers)
+        text = body if body is None or isinstance(body, str) else json.dumps(body)
+        self.local.connection.request(method, path, text, self.headers)
         response = self.local.connection.getresponse()
         document = json.loads(response.read())
         if response.status != 200:
@@ -72,6 +82,10 @@ def time_calls(api: AdminApi, program: str, show_count: int) -> None:
         "GET the cluster": lambda index: api.call("GET", "/v1/cluster")}
     for label, run_call in calls.items():
         print_times(label, show_count, 300, run_call)
+    print_times("PUT a show with unseen parameters", show_count, 20, lambda index: api.call(
+        "PUT", "/v1/shows/other", {"parameters": {"video": {"overlay_text": f"{show_count} {index}"}}}))
+    print_times("PUT a pipeline", show_count, 10,
+                lambda index: api.call("PUT", "/v1/pipelines/plain", PIPELINE))
     print_times("`show put`", show_count, 20, lambda index: run_command("put", get_name(index)))
     print_times("`show get`", show_count, 20, lambda index: run_command("get", get_name(index)))
     print_times("`show list`", show_count, 5, lambda index: run_command("list"))
