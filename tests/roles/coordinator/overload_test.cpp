@@ -210,6 +210,16 @@ TEST_F(OverloadTest, IntermittentOverloadRefusesStartsInsteadOfQueueingThemIndef
   EXPECT_GT(get_status()["counters"]["refused_channel_count"], 90);
 }
 
+TEST_F(OverloadTest, StallOfAllDisksMovesNoLeadershipToTheMergerThatReportsLast) {
+  start_loaded_cluster(3, 6);
+  for (TestNode* merger : mergers_) merger->load.disk.sync_delay = merger == mergers_[0] ? 300ms : 550ms;
+  simulation_.run_for(1s);
+  EXPECT_EQ(get_status()["counters"]["leader_move_count"], 0);
+  mergers_[0]->load.disk.sync_delay = 1ms;
+  simulation_.run_for(2s);
+  EXPECT_GT(get_status()["counters"]["leader_move_count"], 0);
+}
+
 TEST(LoadSignalTest, BusyNodeGrowsInSmallerSteps) {
   for (const auto& [pressure, expected_count] : {std::pair(0.25F, 40), {0.375F, 20}, {0.75F, 10}}) {
     LoadSignal signal;

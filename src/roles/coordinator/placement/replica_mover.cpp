@@ -146,8 +146,16 @@ void ReplicaMover::evacuate_leader(const ChannelEntry& channel, MoveCounts& move
   const NodeId source = is_running(preferred) ? preferred : state_.get_status(channel.id).leader;
   if (!is_evacuating(source) || !(is_leaving_for_good(source) || budget_.allows_repair())) return;
   const NodeId successor = find_least_leading_follower(channel);
-  if (successor != NodeId::none && move_counts[preferred]++ < max_leader_move_count)
-    move_leader(channel, successor);
+  if (successor == NodeId::none) return;
+  // In a stall of all disks, the merger that reports last is still eligible. Its handovers would take effect
+  // when the disks resume, and cost the time that the mergers need to catch up.
+  const auto get_sync_delay = [this](NodeId merger) {
+    return state_.get_status(merger).load.disk.sync_delay;
+  };
+  if (!is_leaving_for_good(source) && state_.has_slow_disk(successor) &&
+      get_sync_delay(successor) + 2 * load_report_interval >= get_sync_delay(source))
+    return;
+  if (move_counts[preferred]++ < max_leader_move_count) move_leader(channel, successor);
 }
 
 void ReplicaMover::add_replica(const ChannelEntry& channel) {
@@ -348,8 +356,8 @@ bool ReplicaMover::should_move(const ChannelEntry& channel, NodeId source, const
 NodeId ReplicaMover::find_least_leading_follower(const ChannelEntry& channel) const {
   const auto get_rank = [this](NodeId merger) {
     const NodeStatus& status = state_.get_status(merger);
-    return std::tuple(status.is_partitioned, status.was_evacuated, state_.is_avoided(merger),
-                      status.usage.leader_weight);
+    return std::tuple(status.is_partitioned, status.was_evacuated, state_.has_slow_disk(merger),
+                      state_.is_avoided(merger), status.usage.leader_weight);
   };
   NodeId best = NodeId::none;
   for (const NodeId merger : std::span(channel.replicas).subspan(1)) {
