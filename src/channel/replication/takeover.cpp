@@ -66,8 +66,12 @@ void Takeover::handle_tick() {
 }
 
 void Takeover::handle_answer(NodeId peer, const SealAnswer& answer) {
-  if (find_adoption() != nullptr || (std::holds_alternative<Fetching>(phase_) && answers_.contains(peer)))
+  if (find_adoption() != nullptr) return;
+  if (const auto* fetching = std::get_if<Fetching>(&phase_); fetching != nullptr && answers_.contains(peer)) {
+    if (peer == fetching->source && (!answer.has_head || answer.last_entry < answers_.at(peer).last_entry))
+      abandon_fetch();
     return;
+  }
   auto* confirming = std::get_if<Confirming>(&phase_);
   if (confirming == nullptr || !confirming->nodes.contains(peer)) {
     answers_[peer] = answer;
@@ -165,12 +169,7 @@ bool Takeover::may_cut() const {
 void Takeover::advance_phase() {
   if (find_adoption() != nullptr || !answers_.contains(environment_.self)) return;
   if (const auto* fetching = std::get_if<Fetching>(&phase_)) {
-    if (!has_elapsed(fetching->request_time, environment_.timing.get_reply_timeout())) return;
-    // The source is asked again, and counts again if it answers.
-    answers_.erase(fetching->source);
-    // What was fetched may have replaced the head of the local log.
-    answers_.erase(environment_.self);
-    phase_.emplace<Sealing>();
+    if (has_elapsed(fetching->request_time, fetching->timeout)) handle_fetch_timeout();
     return;
   }
   if (const auto* confirming = std::get_if<Confirming>(&phase_)) {
@@ -199,8 +198,25 @@ void Takeover::start_fetch(bool is_lossless) {
   // The local log is ahead only if it lacks its head, and then nothing can be rebuilt from it.
   if (source != environment_.self && log_.get_last_entry() >= last_entry) log_.discard_entries();
   if (source == environment_.self || log_.get_last_entry() == last_entry) return adopt_log(is_lossless);
-  phase_.emplace<Fetching>(Fetching{source, is_lossless});
+  phase_.emplace<Fetching>(Fetching{source, is_lossless, environment_.timing.get_reply_timeout()});
   send_fetch(log_.get_last_entry());
+}
+
+void Takeover::handle_fetch_timeout() {
+  auto& fetching = std::get<Fetching>(phase_);
+  // On a congested link, the chunk is only late. Any other log would lose units.
+  if (!environment_.is_up(fetching.source)) return abandon_fetch();
+  fetching.timeout *= 2;
+  environment_.send(fetching.source, Seal{log_.get_channel(), generation_.term, 0});
+  send_fetch(log_.get_last_entry());
+}
+
+void Takeover::abandon_fetch() {
+  answers_.erase(std::get<Fetching>(phase_).source);
+  // What was fetched may have replaced the head of the local log.
+  answers_.erase(environment_.self);
+  start_time_ = environment_.now;
+  phase_.emplace<Sealing>();
 }
 
 void Takeover::send_fetch(EntryId position) {

@@ -51,6 +51,8 @@ class Takeover {
   struct Fetching {
     NodeId source = NodeId::none;
     bool is_lossless = false;
+    /// Doubles whenever it expires, because each request repeats a chunk.
+    Duration timeout{};
     Instant request_time;
   };
   using NodePredicate = std::function<bool(NodeId)>;
@@ -71,6 +73,9 @@ class Takeover {
   bool is_answer_expected(NodeId node) const;
   bool may_cut() const;
   void start_fetch(bool is_lossless);
+  void handle_fetch_timeout();
+  /// Asks the source again, and decides anew.
+  void abandon_fetch();
   void send_fetch(EntryId position);
   void adopt_log(bool is_lossless);
 
@@ -86,7 +91,8 @@ class Takeover {
   std::optional<LogIndex> unreadable_index_;
   bool is_ingest_sealed_ = false;
   std::optional<SourceTime> released_bound_;
-  const Instant start_time_;
+  /// Of the current wait for answers.
+  Instant start_time_;
   Instant next_request_time_;
 };
 
