@@ -38,11 +38,13 @@ std::optional<ReadResult> check_route(const ViewerPosition& position, SwitchAdvi
   const FeedStatus& status = position.get_feed().get_status();
   // An error costs the HLS packager more than a reconnect.
   const bool leaves_on_suspicion = !can_switch && !position.get_writer().is_internal();
-  if (status.is_cut_off || (status.is_probably_cut_off && leaves_on_suspicion)) {
+  // A delay may hold seconds of bundles, which play while the viewer looks for another edge.
+  const bool has_held_bundles = can_switch && position.is_streaming() && !position.has_all_bundles();
+  if ((status.is_cut_off && !has_held_bundles) || (status.is_probably_cut_off && leaves_on_suspicion)) {
     ++position.get_context().counters.cut_off_viewer_count;
     return make_redirect(position, "this edge cannot reach the channel's mergers");
   }
-  if (!can_switch || !status.may_be_cut_off) {
+  if (!can_switch || !(status.may_be_cut_off || status.is_cut_off)) {
     advisor.reset_backoff();
     return std::nullopt;
   }

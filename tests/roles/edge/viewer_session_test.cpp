@@ -452,6 +452,20 @@ TEST_P(ViewerSessionTest, CutOffEdgeSendsItsViewersElsewhere) {
   expect_live(recording);
 }
 
+TEST_P(ViewerSessionTest, DelayHidesAnOutageOfAllEdges) {
+  add_edge();
+  channel.hold_time = 5s;
+  const Recording& recording = add_viewer();
+  simulation.run_for(6s);
+  for (const EdgeNode& node : edges) {
+    for (SimulatedRuntime* host : merger_hosts) simulation.get_network().partition(*node.host, *host);
+  }
+  simulation.run_for(4s);
+  EXPECT_THAT(recording.interruptions, IsEmpty());
+  EXPECT_GE(recording.arrival_times.size(), 5s / bundle_interval - 2);
+  EXPECT_LT(recording.get_longest_gap(), 50ms);
+}
+
 TEST_P(ViewerSessionTest, EdgeWithoutACoordinatorAsksAnotherAboutAnUnknownOrEndedChannel) {
   const EdgeNode& other_edge = add_edge();
   simulation.run_for(1s);
