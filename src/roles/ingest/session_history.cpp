@@ -60,7 +60,7 @@ void SessionHistory::add_abandoned_unit(StampedUnit stamped) {
   const uint64_t sequence = stamped.unit.sequence;
   const size_t size = stamped.unit.payload.size();
   if (units.size() >= input_window_unit_count || abandoned_byte_count_ >= input_window_size) return;
-  if (units.try_emplace(sequence, std::move(stamped)).second) abandoned_byte_count_ += size;
+  if (units.emplace(sequence, std::move(stamped)).second) abandoned_byte_count_ += size;
 }
 
 void SessionHistory::settle_before(const Unit& unit, Duration timestamp_offset) {

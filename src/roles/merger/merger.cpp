@@ -306,12 +306,12 @@ class Merger::Impl {
     if constexpr (std::is_same_v<Message, HistoryRequest> || std::is_same_v<Message, HistoryReply>)
       history_copy_end_time_ = runtime_.now() + replica_context_.environment.timing.get_stall_timeout();
     if (HostedChannel* channel = channels_.find_channel_for_update(message.channel)) {
-      channel->handle_replication(peer, std::move(message));
-    } else if constexpr (std::is_same_v<Message, HistoryRequest>) {
-      peers_.send(peer, HistoryReply{.channel = message.channel, .last_entry = message.last_entry});
-    } else if constexpr (std::is_same_v<Message, Seal>) {
-      peers_.send(peer, SealAnswer{.channel = message.channel, .term = message.term, .boot_id = boot_id_});
+      return channel->handle_replication(peer, std::move(message));
     }
+    if constexpr (std::is_same_v<Message, HistoryRequest>)
+      peers_.send(peer, HistoryReply{.channel = message.channel, .last_entry = message.last_entry});
+    if constexpr (std::is_same_v<Message, Seal>)
+      peers_.send(peer, SealAnswer{.channel = message.channel, .term = message.term, .boot_id = boot_id_});
   }
 
   template <class Message>

@@ -32,7 +32,7 @@ void SessionReplay::add_unit(StampedUnit stamped) {
   if (source > Source::audio || payload_byte_count_ + size > max_payload_byte_count ||
       units_.video.size() + units_.audio.size() >= max_unit_count)
     return;
-  if (units_[source].try_emplace(sequence, std::move(stamped)).second) payload_byte_count_ += size;
+  if (units_[source].emplace(sequence, std::move(stamped)).second) payload_byte_count_ += size;
 }
 
 void SessionReplay::add_summary(const PublishReplayEnd& summary) {

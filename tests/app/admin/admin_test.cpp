@@ -339,7 +339,7 @@ TEST_F(AdminTest, AScopedTokenManagesOnlyItsShowsAndIssuesTheirTokens) {
                                      .load_token_signer(scope)
                                      .check_token("shop-1", issued.at("token").get<std::string>(), {});
     EXPECT_EQ(verdict.refusal, std::nullopt);
-    EXPECT_EQ(verdict.token_id, issued.at("id"));
+    EXPECT_EQ(verdict.token_id, issued.at("id").get<std::string>());
   }
 }
 

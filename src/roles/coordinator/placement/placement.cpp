@@ -256,6 +256,7 @@ std::vector<NodeId> choose_takeover_voters(const ClusterState& state, const Chan
         lacks_capacity, !is_survivor, !has_known_links(state, node.id));
   };
   std::vector<Candidate> remaining;
+  remaining.reserve(sites.responsive.size());
   for (const NodeId merger : sites.responsive)
     remaining.push_back({state.get_view().find_node(merger), &state.get_status(merger).usage});
 
