@@ -121,6 +121,8 @@ def main() -> None:
                 for show_count in sorted(arguments.show_counts):
                     store_shows(api, range(stored_count, show_count))
                     stored_count = show_count
+                    # The server closes a connection that has been idle meanwhile.
+                    api.local = threading.local()
                     time_calls(api, arguments.program, show_count)
             finally:
                 cluster.terminate()

@@ -68,9 +68,16 @@ bool StageCheckQueue::start_program(const CheckStage& request) {
 void StageCheckQueue::finish_check(const std::optional<std::string>& error) {
   thread_ = {};
   program_.reset();
-  const auto [request, on_reply] = std::move(checks_.front());
-  checks_.pop_front();
-  on_reply({request.serial, error ? StageVerdict::rejected : StageVerdict::accepted, error.value_or("")});
+  // A backend stores many shows with the same parameters at once.
+  const CheckStage finished = checks_.front().first;
+  for (auto& [request, on_reply] : std::exchange(checks_, {})) {
+    if (request.track == finished.track && request.format == finished.format &&
+        request.runs_program == finished.runs_program) {
+      on_reply({request.serial, error ? StageVerdict::rejected : StageVerdict::accepted, error.value_or("")});
+    } else {
+      checks_.emplace_back(std::move(request), std::move(on_reply));
+    }
+  }
 }
 
 }  // namespace tracksplit

@@ -142,8 +142,8 @@ std::vector<CheckStage> list_stage_checks(const ClusterState& state, const Show&
   for (PipelineStage stage : pipeline.stages) {
     if (!can_run_without_units(stage) && stage.config.kind != synthetic_stage_kind) continue;
     const json parameters = compute_stage_parameters(show, stage.name, stage.config);
-    if (parameters ==
-        compute_stage_parameters(has_same_pipeline ? *stored : Show{}, stage.name, stage.config))
+    if (parameters == parse_stage_parameters(stage.config) ||
+        (has_same_pipeline && parameters == compute_stage_parameters(*stored, stage.name, stage.config)))
       continue;
     stage.config.parameters = parameters.dump();
     checks.push_back({.format = pipeline.format,
