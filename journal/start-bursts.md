@@ -38,7 +38,7 @@ That rule exists for CPU quotas, which utilization cannot tell from a healthy lo
 Until that last fix, each version had 19 to 70% fallback. It looked like saturated mergers, but they were 65% busy; with 64 simulated cores per processor it vanished.
 
 **Real processes have not passed.** No idle machine was available. At a load average of 34 to 45 on 28 cores, 321 channels started and the rest were refused for the ingests' CPU, with a gap of 707 ms.
-Before the change, at a load average of 65, 109 started, with a gap of 182 ms. The two runs are not comparable, but the second shows the risk: the fast step lets a node that is descheduled later take more than it can carry.
+Before the change, at a load average of 65, 109 started, with a gap of 182 ms. The two runs are not comparable, but the longer gap shows the risk: the fast step lets a node that is descheduled later take more than it can carry.
 The cap of 575 small channels per core comes from the simulator's costs. `starved_mergers` and `starved_ingests` still pass in simulation.
 
 **The cost of a start** was five passes over the processors, two placements over all mergers, a pass over all links, and a signature over all digests. Starts now share one pass per eighth of the node count, a placement examines
