@@ -36,6 +36,7 @@ also after the connection has closed. The leader compares it with its log, colle
 | Every unit is processed again | Up to 1.5 s in 2 seeds | Hidden by another bug |
 | Units that the edges had received fall back at once | Up to 0.64 s in 4 seeds | 6 of 80 |
 | The ingest sends only 256 KiB of those frames, and at least from their last keyframe | Not measured | 5 of 120 |
+| The audio of slow stages falls back as early, and the publisher stays at its ingest | Not measured | 5 of 300 |
 
 The leader tells the ingest how far the output has come, and holds that back while an edge lags. A viewer that is further behind, and leaves the edge that has its bundles, gets
 fallback or a lost range although a ring held the frames. A log that has survived always gets every unit.
@@ -44,5 +45,6 @@ fallback or a lost range although a ring held the frames. A log that has survive
 
 At full size, the simulated `triple_failure` had 0.8 to 2.1% fallback and 1,800 hedges per run, all after ordinary double failures. The simulated executor started one task per core and iteration of the
 event loop, which is 4,000 tasks a second on two cores, whatever they cost. With cores that run between iterations, it has no hedge and a gap of 448 ms. Scenarios use that mode.
+On real processes, one run had no fallback and a gap of 667 ms.
 With it, `TransientStallTest.PauseOfTheMachineSuspendsNothing` suspends channels after pauses of 1.4 and 1.8 s, and in one build after 1 s: the results of the backlog probably reach the starved mergers at once.
 That is likely to be true of real processors as well, and is not fixed.

@@ -16,6 +16,10 @@ class DurableTimeline {
   /// The broadcast has had a unit, which the log may have lost.
   bool has_started() const { return log_.has_unit() || limit_; }
   bool is_replaced(uint64_t session_id) const { return previous_end_.has_replaced_session(session_id); }
+  /// Some other session has had a unit.
+  bool has_other_session(uint64_t session_id) const {
+    return (session_id_ != 0 && session_id_ != session_id) || !previous_end_.replaced_session_ids.empty();
+  }
   /// Empty unless the session is the latest that has been reported.
   std::optional<Duration> find_offset(uint64_t session_id) const {
     return session_id == session_id_ ? std::optional(timestamp_offset_) : std::nullopt;

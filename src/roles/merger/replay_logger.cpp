@@ -18,6 +18,8 @@ void ReplayLogger::log_session() {
     if (input.has_session_offset && offer_.last_timestamps[source])
       end = *offer_.last_timestamps[source] + 1us;
     skip_units(source, offer_.settled.end_sequence[source], end);
+    if (follows_cut_session_[source] && log_.has_source(source))
+      log_loss(source, offer_.settled.end_sequence[source], input.find_last_timestamp());
     // The session's next unit would otherwise be a jump.
     if (end && *offer_.last_timestamps[source] > input.sources[source].last_timestamp)
       gaps_.log_gap(source, *end);
@@ -28,7 +30,9 @@ void ReplayLogger::log_session() {
 
 void ReplayLogger::restore_session() {
   const InputState& input = log_.input;
-  const bool has_predecessor = input.session_id != 0 || !offer_.replaced_session_ids.empty();
+  // An ingest that no leader has answered yet does not know the replaced sessions.
+  const bool has_predecessor = input.session_id != 0 || !offer_.replaced_session_ids.empty() ||
+                               timeline_.has_other_session(offer_.session_id);
   follows_cut_session_ = {has_predecessor, has_predecessor};
   // These must stay replaced.
   for (const uint64_t id : offer_.replaced_session_ids) {

@@ -160,6 +160,17 @@ TEST_F(InputReplayTest, EmptyLogGetsTheSessionAndEveryGroupOfPictures) {
   expect_units(60, 201);
 }
 
+TEST_F(InputReplayTest, EmptyLogNamesTheSessionsThatOnlyTheDirectoryKnows) {
+  entry.previous_end.add_replaced_session(9);
+  start_leader(0);
+  offer_units(make_offer(20), 0);
+  tick_for(200ms);
+  expect_units(0, 20);
+  const SourceTime start(-max_timestamp_magnitude);
+  EXPECT_THAT(list_losses(), ElementsAre(LostRange{Source::video, start, get_time(0)},
+                                         LostRange{Source::audio, start, get_time(0)}));
+}
+
 TEST_F(InputReplayTest, RingsOfTwoIngestsAreJoined) {
   start_leader(10);
   offer_units(make_offer(40), 25);
