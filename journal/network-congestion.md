@@ -64,6 +64,6 @@ avoided nodes for stuttering although all were equally noisy. It now limits that
 
 ## What stands in the way
 
-- Nothing moves leaderships off a merger whose link is full of live units, although a handover copies nothing.
+- Nothing moved leaderships off a merger whose link is full of live units, and the budget counted chunks and not bytes. [Both have changed](zone-recovery.md).
 - A stage's own burst still starts a hedge.
-- The budget counts chunks and time, not bytes and packets, and only mergers have one.
+- The budget does not count packets, and only mergers have one.

@@ -37,6 +37,9 @@ endfunction()
 # most of the cores that they declare.
 add_scenario_test(smoke 2 SERIAL)
 set_tests_properties(scenario.smoke PROPERTIES LABELS cluster)
+add_scenario_test(admission_on_slow_disks 4 SIMULATED)
+add_scenario_test(beyond_network 8 SIMULATED)
+add_scenario_test(brief_cpu_loss 8 SIMULATED)
 add_scenario_test(browser_faults 8)
 add_scenario_test(constant_delay 8 SIMULATED)
 add_scenario_test(control_plane_loss 8 SIMULATED)
@@ -59,6 +62,9 @@ add_scenario_test(stale_worker 12 SIMULATED)
 add_scenario_test(storage_faults 8 SIMULATED)
 add_scenario_test(total_power_loss 8 DISK)
 add_scenario_test(triple_failure 8 SIMULATED)
+add_scenario_test(zone_loss_many_nodes 8 SIMULATED)
+# A third of its simulated seeds miss the limit on gaps (journal/zone-recovery.md).
+add_scenario_test(zone_loss_repeated 8 EXTENDED)
 # It allocates over 20 GB.
 add_scenario_test(merger_churn 8 SIMULATED SERIAL DISK)
 
@@ -83,7 +89,6 @@ add_test(NAME scenario.brief_contention
                  ${PROJECT_SOURCE_DIR}/scenarios/brief_contention.toml)
 set_tests_properties(scenario.brief_contention PROPERTIES LABELS fault_scenario RUN_SERIAL ON TIMEOUT 400)
 
-add_scenario_test(admission_on_slow_disks 4 EXTENDED)
 add_scenario_test(changing_links 4 EXTENDED)
 add_scenario_test(double_failure_without_coordinator 6 EXTENDED)
 add_scenario_test(extreme_sources 4 EXTENDED)

@@ -1,0 +1,81 @@
+# Losing a zone on full links, and getting it back
+
+## The problem
+
+[At full size](full-size.md), the delay was worst after the zone had returned. A leader sends a channel's log to two followers, its units to processors and its output to
+edges, and a follower sends almost nothing. So the traffic by sender explained it:
+
+| Phase | Leaderships per surviving merger | Followers per leader | Its traffic |
+| --- | --- | --- | --- |
+| Before | 1 | 2 | 1 |
+| The zone is away | 1.5 | 1 | About 1 |
+| Its replicas are repaired, or it returns | 1.5 | 2 | 1.5, and the copies |
+
+The loss itself needs little slack. The repair and the return need it, and the leaderships never went back: rebalancing waited for 15 s and for all history, and then
+stopped at a fifth and two channels above the mean, which is 11 of 12 at full size. A leader with one running follower also refused every handover.
+
+## Each change by itself
+
+`zone_loss_many_nodes` with `--noise`, links of 75 Mbit/s instead of 120, and 46 s. The load fills them to 57%. All figures are simulated, for seeds 1, 2 and 3. Runs are chaotic, so only large effects count.
+
+| Change | Added p99, ms | Violations |
+| --- | --- | --- |
+| Before any | 512, 2,437, 6,308 | 0, 17, 23 |
+| None of the next three, but the smaller ones below | 8,110, 1,024, 4,260 | 46, 3, 15 |
+| Leaderships leave busy links, and are spread during an outage | 988, 448, 443 | 19, 0, 0 |
+| A silent zone is not repaired for 30 s | 568, 540, 3,523 | 0, 0, 12 |
+| Heads and history share a limit on bytes | 210, 379, 1,167 | 0, 0, 8 |
+| Those three | 221, 265, 338 | 0 |
+| Also the probe of a backlog (all) | 230, 177, 296 | 0 |
+
+The longest gaps of the last row are 755, 762 and 1,097 ms, all at the cut. With the zone away for 60 s, repairs stop by themselves at about 80% of the links, and three seeds had no violation.
+
+The smaller changes showed no gain by themselves there: no repair during an outage over a link that was busy, no replacement of a voter that waits for its head, no duplicates on a busy link, and no
+replacement of lagging voters by a new coordinator that does not know the outage yet.
+
+## What failed
+
+- **Starting each chunk of history by the network delay.** The signal lags by over 100 ms, so the links stayed 95% full for as long as there was history. The limit on bytes
+  halves and then grows slowly. [The earlier objection](repair-budget.md) to such a rate was about disks, which keep their rule.
+- **The network delay missed a full link.** With fair queueing, only the busiest one or two links queue, and the lower quartile of all peers stays near zero. Two mergers stayed full for 10 s while others
+  had 20% free. A leader now probes the link to a follower that commits wait for. Counting any slow link was rejected on paper: one slow merger would mark all its peers as busy.
+- **A handover needed a follower that had caught up,** which a full link prevents. `TakeLeadership` queues behind the entries, so it is enough that they have been sent.
+- **Handing over whenever the leader's loop and disk are timely** broke the script `preferred_leader`, rightly. It now also takes a voter that is down, or a busy network.
+
+## Admission
+
+| Change | Result |
+| --- | --- |
+| Refuse when over a quarter of the mergers are busy, not only when all are. Measured together with the changes above | `beyond_network`, seeds 1 and 2: 117 and 114 of 200 admitted without a violation, against 122 and 120 with 92 and 29 |
+| `spare_zones` lowers the share of `--max-kbps` to 60% | Unit test only |
+| Steal time from `/proc/stat` excuses a loop's delay | Unit tests only: the host stole nothing at the time. A loop cannot tell steal from a CPU quota, but the kernel can |
+
+Queues show only when links are about 90% full, so measured admission keeps no slack for a zone. That takes `--max-kbps`.
+
+## Three plain rules against the cutoff controller
+
+The rules: 200 ms in flight per channel; the oldest unit first, and by rank from a backlog of 0.8 s; suspend a channel whose oldest unsent unit is too old, and retry after 1, 2 and 4 s. They replaced the controller
+for mergers only. The commit "Try three plain rules in place of the mergers' cutoff" has them. `shortages`, seeds 70,001 to 70,100, by each seed's first violation:
+
+| Design | Failed | Stall | Needless suspension | Wrong survivor | Premature end |
+| --- | --- | --- | --- | --- | --- |
+| The controller (kept) | 5 | 1 | 4 | 0 | 0 |
+| The rules, suspending at 1.5 s | 11 | 0 | 1 | 9 | 1 |
+| The rules, suspending at 1.2 s | 17 | 0 | 1 | 15 | 1 |
+
+The rules mostly miss one check, the order of priorities. The likely cause, not traced, is that each channel retries by its own backoff, and each ingest decides alone. They were not tuned, nor run on real processes.
+
+## What stands in the way
+
+**The burst at the cut.** `zone_loss_small_links` still fails. Its links are three quarters full and not half, because each of up to six edges reads from the leader, and they are 86% full after the cut. One real run each, on a loaded host:
+
+| Links, Mbit/s | Added p99, ms | Violations | Suspended | Longest gap, ms |
+| --- | --- | --- | --- | --- |
+| 160, without the probe of a backlog | 4,485 | 3,438 | 91 | 5,341 |
+| 160 | 1,393 | 617 | 86 | 12,939, of a channel that was ended |
+| 200 | 627 | 21 | 0 | 2,884 |
+
+`zone_loss_repeated` has no violation in six seeds, but two have gaps of 1.3 and 1.4 s, against its limit of 1 s. In the one that was traced, the new leader was elected after 0.4 s. The viewer's new edge then subscribed from the last
+keyframe, although the viewer needed only later frames, and again at its cursor. Those replays of all moved channels queue on one link. An edge that subscribes once, at the cursor, is the next step.
+
+A stage's own burst still starts a hedge, and admission does not count the memory of playout delays.
