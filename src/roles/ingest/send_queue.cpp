@@ -12,8 +12,6 @@
 namespace tracksplit {
 namespace {
 
-constexpr bool uses_plain_rules = true;
-
 /// The source time of the units of a channel that share one commit. Most of a merger's CPU time is per
 /// commit, but a large batch puts its channel ahead of the others.
 constexpr Duration max_batch_duration = max_output_delay / 10;
@@ -43,8 +41,7 @@ bool is_queued_at_merger(const LeaderStream& stream, const MergerLag& lag) {
 
 bool can_send(const LeaderStream& stream) {
   return stream.has_deferred_units() &&
-         stream.count_units_in_flight() <
-             stream.count_units_in(uses_plain_rules ? max_batch_duration : max_stream_in_flight_duration);
+         stream.count_units_in_flight() < stream.count_units_in(max_stream_in_flight_duration);
 }
 
 /// The oldest unit goes first, but all units of a burst have the same age. So a stream with units in flight
@@ -90,7 +87,7 @@ bool SendQueue::has_deep_shortage() const {
 }
 
 std::vector<ChannelId> SendQueue::list_overdue_channels() const {
-  if (uses_plain_rules || !has_deep_shortage()) return {};
+  if (!has_deep_shortage()) return {};
   std::vector<ChannelId> channels;
   for (const LeaderStream* stream : streams_) {
     if (stream->is_answered() && !stream->is_suspended() && stream->get_deferred_time() >= max_deferred_time)
@@ -144,7 +141,7 @@ void SendQueue::send_units() {
   // An announcement alone does not show that the mergers carry less than they have in flight.
   if (!limit_) limit_ = std::max(static_cast<double>(in_flight_count), headroom);
   const double limit = std::max(*limit_, min_limit_);
-  const bool sends_by_rank = uses_plain_rules ? max_backlog_ > 800ms : has_deep_shortage();
+  const bool sends_by_rank = has_deep_shortage();
   const auto get_rank_order = [this](const LeaderStream* stream) {
     return std::pair(stream->count_units_in_flight() != 0, get_rank_(stream->get_key().channel));
   };

@@ -5,8 +5,6 @@
 namespace tracksplit {
 namespace {
 
-constexpr bool uses_plain_rules = true;
-
 /// The source time that an overloaded ingest reads per connection between two updates of its cutoff. Reading
 /// everything would make each iteration longer than the last, and the update too late.
 constexpr Duration max_read_duration = 4 * OverloadControl::update_interval;
@@ -87,18 +85,10 @@ bool StreamPacer::apply_overload_control() {
   const NodeId leader = stream_.get_link() == nullptr ? NodeId::none : stream_.get_link()->get_peer();
   limiting_mergers_ = context_.overload.list_limiting_mergers(*entry, leader);
   const Instant now = context_.runtime.now();
-  NodeId node = stream_.is_end_sent() ? NodeId::none
-                                      : context_.overload.find_suspending_node(*entry, limiting_mergers_);
+  const NodeId node = stream_.is_end_sent()
+                          ? NodeId::none
+                          : context_.overload.find_suspending_node(*entry, limiting_mergers_);
   const bool was_active = suspension_.is_active();
-  if (uses_plain_rules && node == NodeId::none && !stream_.is_end_sent() && !limiting_mergers_.empty()) {
-    const SendQueue* queue = stream_.get_queue();
-    if (!was_active && queue != nullptr && !queue->is_blocked() &&
-        !context_.overload.is_quorum_recovering(*entry) && stream_.get_deferred_time() >= 1500ms) {
-      backoff_ = now - retry_time_ > 10s ? 1s : std::min<Duration>(2 * backoff_, 4s);
-      retry_time_ = now + backoff_;
-    }
-    if (now < retry_time_) node = limiting_mergers_.front();
-  }
   // An overloaded ingest cannot afford even to discard input.
   if (is_suspended_by_ingest()) unread_backlog_end_time_ = now + max_suspension_time;
   suspension_.set_node(node, now);
@@ -132,7 +122,7 @@ void StreamPacer::report_lateness(Duration iteration_time) {
     sample.is_blocked = queue->is_blocked() || !stream_.is_answered();
     sample.waits_for_disk = queue->waits_for_disk();
   }
-  if (uses_plain_rules || limiting_mergers_.empty() || stream_.get_link() == nullptr ||
+  if (limiting_mergers_.empty() || stream_.get_link() == nullptr ||
       (stream_.is_stalled() && std::ranges::none_of(limiting_mergers_, [this](NodeId merger) {
          return context_.overload.has_long_queue(merger);
        })))

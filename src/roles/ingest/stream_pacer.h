@@ -69,8 +69,6 @@ class StreamPacer {
   Instant unread_backlog_end_time_;
   /// Since then, the leader has seen nothing of the units that wait in this ingest.
   Instant deferral_report_time_ = context_.runtime.now();
-  Instant retry_time_;
-  Duration backoff_{};
 };
 
 }  // namespace tracksplit
