@@ -56,11 +56,14 @@ void update_role(ClusterState& state, std::vector<const NodeEntry*>& nodes, floa
   size_t avoided_count = 0;
   for (const NodeEntry* node : nodes) {
     const auto remaining_count = static_cast<float>(nodes.size() - avoided_count - 1);
+    // A full link makes round trips late too. Handovers relieve it, and avoiding the merger would fill
+    // others.
+    const bool has_full_link = node->role == Role::merger && state.had_busy_network(node->id);
     const bool is_avoided =
         get_share(node) > threshold && avoided_count < get_max_avoided_count(nodes.size()) &&
         total_pressure <=
             remaining_count * (node->is_avoided ? max_lasting_pressure : max_initial_pressure) &&
-        (node->is_avoided || take_token());
+        (node->is_avoided || (!has_full_link && take_token()));
     avoided_count += is_avoided ? 1 : 0;
     if (is_avoided != node->is_avoided) set_avoided(state, *node, is_avoided);
   }

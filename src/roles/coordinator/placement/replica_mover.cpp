@@ -229,13 +229,15 @@ void ReplicaMover::leave_avoided_mergers(const ChannelEntry& channel, MoveCounts
     }
   }
   if (count_avoided_members(state_, channel.replicas) < 2 || !channel.retiring.empty() ||
-      status.complete_voter_count < replication_factor)
+      status.complete_voter_count < replication_factor || state_.had_busy_network(leader))
     return;
   const NodeId leaving = std::ranges::max(std::span(channel.replicas).subspan(1), {}, [this](NodeId merger) {
     return state_.get_status(merger).stutter.get_share();
   });
   const NodeId target = choose_replacement(state_, channel, leaving, incoming_counts_);
-  if (target == NodeId::none || state_.is_avoided(target) || incoming_counts_.contains(target)) return;
+  if (target == NodeId::none || state_.is_avoided(target) || incoming_counts_.contains(target) ||
+      state_.had_busy_network(target))
+    return;
   const DirectoryView& view = state_.get_view();
   if (count_conflicts(state_, channel, leaving, *view.find_node(target)) <=
       count_conflicts(state_, channel, leaving, *view.find_node(leaving)))

@@ -97,6 +97,14 @@ TEST_F(MoveBudgetTest, BusyNetworkMovesSomeLeadershipsOnceAndNoReplica) {
   EXPECT_EQ(count_moves("leader_move_count", 30s), 0);
 }
 
+TEST_F(MoveBudgetTest, LateRoundTripsOfAFullLinkDoNotGetItsMergerAvoided) {
+  mergers_[0]->load.late_echo_share = mergers_[1]->load.late_echo_share = 0.2F;
+  mergers_[0]->load.network_delay = 15ms;
+  EXPECT_EQ(count_moves("replica_move_count", 30s), 0);
+  EXPECT_FALSE(get_view().find_node(mergers_[0]->entry.id)->is_avoided);
+  EXPECT_TRUE(get_view().find_node(mergers_[1]->entry.id)->is_avoided);
+}
+
 TEST_F(MoveBudgetTest, LostMergerIsRepairedAtOnceDuringAnOutage) {
   kill_zone();
   simulation_.run_for(2s);
