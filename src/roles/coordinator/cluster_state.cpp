@@ -159,6 +159,7 @@ ChannelId ClusterState::allocate_channel_id() {
 
 ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<NodeId> replicas) {
   const ChannelId id = allocate_channel_id();
+  network.count_start();
   bool has_per_language_captions = false;
   std::vector<std::string> source_caption_outputs;
   for (const OutputConfig& output : config.outputs) {

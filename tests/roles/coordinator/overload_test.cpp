@@ -102,6 +102,20 @@ TEST_F(OverloadTest, BusyNetworksOfAThirdOfTheMergersRefuseChannels) {
   start_channel("late");
 }
 
+TEST_F(OverloadTest, StartsArePacedAfterTheNetworkWasBrieflyBusy) {
+  start_cluster(9);
+  ASSERT_TRUE(open_channels(18).empty());
+  for (TestNode* merger : mergers_) merger->load.network_delay = 15ms;
+  simulation_.run_for(1s);
+  for (int index = 0; index < 20; ++index)
+    ingest_->directory->open_channel(make_request("late-" + std::to_string(index)), {},
+                                     [](const OpenResult&) {});
+  for (TestNode* merger : mergers_) merger->load.network_delay = 0ms;
+  simulation_.run_for(1500ms);
+  EXPECT_EQ(list_live_channels().size(), 19);
+  EXPECT_EQ(get_status()["counters"]["refused_channel_count"], 0);
+}
+
 TEST_F(OverloadTest, CongestedNetworkOfAnyRoleRefusesChannelsAndMovesNothing) {
   start_cluster(4);
   ASSERT_TRUE(open_channels(10).empty());

@@ -13,11 +13,15 @@ constexpr size_t min_busy_merger_count = 3;
 constexpr int64_t max_percent_without_spare_zones = 90;
 /// A start waits about this long before it is told to retry.
 constexpr Duration exhaustion_time = 1500ms;
+constexpr Duration pacing_time = 5s;
+/// The share by which the channels may grow in a second while starts are paced. It is at least one channel.
+constexpr double paced_growth_rate = 0.02;
 
 }  // namespace
 
 void NetworkCapacity::update(const ClusterState& state) {
   size_t merger_count = 0;
+  int64_t replica_count = 0;
   std::vector<NodeId> busy_mergers;
   std::set<std::string_view> zones;
   for (const auto& [id, node] : state.get_view().get_nodes()) {
@@ -25,12 +29,23 @@ void NetworkCapacity::update(const ClusterState& state) {
     zones.insert(node.zone);
     if (!state.is_available(id)) continue;
     ++merger_count;
+    replica_count += state.get_status(id).usage.live_count;
     if (state.has_busy_network(id)) busy_mergers.push_back(id);
   }
-  const bool is_busy = busy_mergers.size() >= min_busy_merger_count && 4 * busy_mergers.size() > merger_count;
-  busy_merger_ = is_busy ? busy_mergers.front() : NodeId::none;
+  is_busy_ = busy_mergers.size() >= min_busy_merger_count && 4 * busy_mergers.size() > merger_count;
   const Duration elapsed = state.now() - std::exchange(update_time_, state.now());
-  busy_time_ = std::clamp(busy_time_ + (is_busy ? elapsed : -elapsed), 0us, exhaustion_time);
+  if (is_busy_) {
+    busy_merger_ = busy_mergers.front();
+    pacing_end_time_ = state.now() + pacing_time;
+    start_tokens_ = 0;
+  } else if (state.now() < pacing_end_time_) {
+    const double rate =
+        std::max(paced_growth_rate * static_cast<double>(replica_count) / replication_factor, 1.0);
+    start_tokens_ = std::min(start_tokens_ + rate * to_seconds(elapsed), std::max(rate / 2, 1.0));
+  } else {
+    busy_merger_ = NodeId::none;
+  }
+  busy_time_ = std::clamp(busy_time_ + (is_busy_ ? elapsed : -elapsed), 0us, exhaustion_time);
   const bool is_exhausted = is_exhausted_ ? busy_time_ > 0us : busy_time_ == exhaustion_time;
   if (!std::exchange(is_exhausted_, is_exhausted) && is_exhausted) {
     state.record_event(

@@ -17,16 +17,22 @@ class NetworkCapacity {
   void update(const ClusterState& state);
 
   /// The network of over a quarter of the mergers is busy.
-  bool is_busy() const { return busy_merger_ != NodeId::none; }
-  /// One of those mergers, or none.
-  NodeId get_busy_merger() const { return busy_merger_; }
+  bool is_busy() const { return is_busy_; }
+  /// Returns a merger whose network is or was busy if a start must wait, or else none. For a few seconds
+  /// after the network was busy, starts are paced: all that have waited would otherwise pass in one lull.
+  NodeId find_awaited_merger() const { return start_tokens_ < 1 ? busy_merger_ : NodeId::none; }
+  void count_start() { --start_tokens_; }
   /// It has been busy for most of the last few seconds, so new channels are refused.
   bool is_exhausted() const { return is_exhausted_; }
   /// The share of a merger's bandwidth that new channels may reserve, in percent.
   int64_t get_admitted_percent() const { return admitted_percent_; }
 
  private:
+  bool is_busy_ = false;
+  /// None unless starts are paced.
   NodeId busy_merger_ = NodeId::none;
+  Instant pacing_end_time_;
+  double start_tokens_ = 0;
   Instant update_time_;
   /// Grows while the network is busy, and shrinks otherwise.
   Duration busy_time_{};

@@ -79,8 +79,8 @@ NodeId StartBatch::find_unmeasured_node(const ChannelConfig& config, NodeId inge
   const auto placement = choose_replicas(compute_replica_demand(config), ingest);
   const auto* replicas = std::get_if<std::vector<NodeId>>(&placement);
   if (replicas == nullptr) return find_briefly_overloaded_merger(state_);
-  if (state_.network.is_busy() && state_.is_available(state_.network.get_busy_merger()))
-    return state_.network.get_busy_merger();
+  if (const NodeId busy_merger = state_.network.find_awaited_merger(); state_.is_available(busy_merger))
+    return busy_merger;
   const auto merger = std::ranges::find_if(*replicas, must_wait);
   return merger != replicas->end() ? *merger : find_unmeasured_processor();
 }
