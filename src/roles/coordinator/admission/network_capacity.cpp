@@ -32,9 +32,9 @@ void NetworkCapacity::update(const ClusterState& state) {
     replica_count += state.get_status(id).usage.live_count;
     if (state.has_busy_network(id)) busy_mergers.push_back(id);
   }
-  is_busy_ = busy_mergers.size() >= min_busy_merger_count && 4 * busy_mergers.size() > merger_count;
+  const bool is_busy = busy_mergers.size() >= min_busy_merger_count && 4 * busy_mergers.size() > merger_count;
   const Duration elapsed = state.now() - std::exchange(update_time_, state.now());
-  if (is_busy_) {
+  if (is_busy) {
     busy_merger_ = busy_mergers.front();
     pacing_end_time_ = state.now() + pacing_time;
     start_tokens_ = 0;
@@ -45,7 +45,7 @@ void NetworkCapacity::update(const ClusterState& state) {
   } else {
     busy_merger_ = NodeId::none;
   }
-  busy_time_ = std::clamp(busy_time_ + (is_busy_ ? elapsed : -elapsed), 0us, exhaustion_time);
+  busy_time_ = std::clamp(busy_time_ + (is_busy ? elapsed : -elapsed), 0us, exhaustion_time);
   const bool is_exhausted = is_exhausted_ ? busy_time_ > 0us : busy_time_ == exhaustion_time;
   if (!std::exchange(is_exhausted_, is_exhausted) && is_exhausted) {
     state.record_event(

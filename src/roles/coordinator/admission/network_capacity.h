@@ -16,8 +16,8 @@ class NetworkCapacity {
   /// Call it a few times per second.
   void update(const ClusterState& state);
 
-  /// The network of over a quarter of the mergers is busy.
-  bool is_busy() const { return is_busy_; }
+  /// The network of over a quarter of the mergers is busy, or was in the last few seconds.
+  bool was_busy() const { return busy_merger_ != NodeId::none; }
   /// Returns a merger whose network is or was busy if a start must wait, or else none. For a few seconds
   /// after the network was busy, starts are paced: all that have waited would otherwise pass in one lull.
   NodeId find_awaited_merger() const { return start_tokens_ < 1 ? busy_merger_ : NodeId::none; }
@@ -28,7 +28,6 @@ class NetworkCapacity {
   int64_t get_admitted_percent() const { return admitted_percent_; }
 
  private:
-  bool is_busy_ = false;
   /// None unless starts are paced.
   NodeId busy_merger_ = NodeId::none;
   Instant pacing_end_time_;

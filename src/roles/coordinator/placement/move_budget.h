@@ -21,11 +21,11 @@ class MoveBudget {
   /// For a move away from a merger that is silent, lagging, overloaded or stuttering.
   bool allows_repair() const { return !is_in_outage() || (state_.now() >= hold_end_time_ && tokens_ > 0); }
   bool allows_rebalancing() const {
-    return !is_in_outage() && !are_channels_late_ && !state_.network.is_busy() && tokens_ > 0;
+    return !is_in_outage() && !are_channels_late_ && !state_.network.was_busy() && tokens_ > 0;
   }
   /// Avoiding a node moves its leaderships, tracks and clients, which must not add to a busy network.
   bool take_avoidance_token() {
-    return !state_.network.is_busy() && avoidance_budget_.take_token(state_.now());
+    return !state_.network.was_busy() && avoidance_budget_.take_token(state_.now());
   }
   /// Every move counts, including one that needs no permission.
   void count_replica_move();
