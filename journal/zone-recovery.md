@@ -52,7 +52,7 @@ replacement of lagging voters by a new coordinator that does not know the outage
 
 After the merge with the one log, two of three seeds of `beyond_network` stalled: the mergers with the fullest links had late round trips, so they were avoided, and their replicas were copied over those links.
 A merger whose network was busy is now not avoided, and no replica leaves an avoided merger over a busy link. Two of eight seeds still stalled, because a dozen waiting starts passed in one lull, so starts are paced for 5 s
-after the network was busy. That left one of twelve, in which an edge became avoided in a lull and its viewers moved; avoidance now waits for those 5 s too.
+after the network was busy. That left one of twelve, in which an edge became avoided in a lull and its viewers moved; avoidance now waits for those 5 s too. Seeds 1 to 16 then passed, with 111 channels on average.
 
 Queues show only when links are about 90% full, so measured admission keeps no slack for a zone. That takes `--max-kbps`.
 
