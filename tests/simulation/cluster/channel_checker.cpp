@@ -221,12 +221,6 @@ void ChannelChecker::check_order(ViewerHistory& viewer, TrackIndex track, const 
   }
 }
 
-bool ChannelChecker::has_lost_unit(ChannelId channel) const {
-  return std::ranges::any_of(source_units_, [&](const auto& item) {
-    return item.second.outcome == UnitOutcome::acknowledged && log_.is_unit_lost(channel, item.first);
-  });
-}
-
 std::set<UnitKey> ChannelChecker::list_lost_units() const {
   std::set<UnitKey> units;
   for (const auto& [key, source] : source_units_) {

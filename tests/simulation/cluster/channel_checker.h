@@ -57,8 +57,6 @@ class ChannelChecker {
   bool is_acknowledged(const Unit& unit) const {
     return source_units_.at(UnitKey(unit)).outcome == UnitOutcome::acknowledged;
   }
-  /// Whether every disk of some acknowledged unit of `channel` was lost.
-  bool has_lost_unit(ChannelId channel) const;
   /// The acknowledged units that a LossRecord names.
   std::set<UnitKey> list_lost_units() const;
   /// Reports the acknowledged units that `viewer` has passed, or has not got before a regular end, and the

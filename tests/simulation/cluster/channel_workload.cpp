@@ -334,12 +334,10 @@ void ChannelWorkload::handle_viewer_end(ViewerRecord& record, const std::optiona
   if (!error) return;
   const Cursor cursor = record.viewer->get_cursor().value_or(Cursor{});
   const ChannelId channel = log_.find_channel(record.history.incarnation);
-  // A publisher that still runs replays the lost units, and a LossRecord names the others.
-  const bool is_end_lost = is_publisher_finished_ && checker_.has_lost_unit(channel);
-  record.has_expired = (error->code == ErrorCode::cursor_expired &&
-                        (may_have_expired(record.cursor_time) || is_bundle_lost(cursor) || is_end_lost ||
-                         log_.may_diverge(channel))) ||
-                       (error->code == ErrorCode::unknown_channel && may_channel_be_removed());
+  record.has_expired =
+      (error->code == ErrorCode::cursor_expired &&
+       (may_have_expired(record.cursor_time) || is_bundle_lost(cursor) || log_.may_diverge(channel))) ||
+      (error->code == ErrorCode::unknown_channel && may_channel_be_removed());
   if (record.has_expired) return;
   violations_.add("viewer_failed",
                   "name={} viewer={} incarnation={} next_bundle={} is_pinned={} code={} message={}",
@@ -349,22 +347,13 @@ void ChannelWorkload::handle_viewer_end(ViewerRecord& record, const std::optiona
 
 bool ChannelWorkload::is_bundle_lost(const Cursor& cursor) const {
   const ChannelId channel = log_.find_channel(cursor.incarnation);
-  const bool has_lossy_takeover = log_.count_lossy_takeovers(channel) > 0;
-  const auto can_replay = [&](const SimulatedNode& node) {
-    const auto found = node.data.disk.replicas.find(channel);
-    if (found == node.data.disk.replicas.end() ||
-        (has_lossy_takeover && !holders_.is_reachable(node.host.get_name())))
-      return false;
-    const SimulatedDisk::Replica& replica = found->second;
-    return replica.find_entry(LogIndex{1}) != nullptr ||
-           std::ranges::any_of(replica.entries, [&](const LogEntry& entry) {
-             const auto* checkpoint = std::get_if<CheckpointRecord>(&entry.record);
-             return checkpoint != nullptr && checkpoint->next_bundle <= cursor.next_bundle &&
-                    checkpoint->replay_from >= replica.get_first_index();
-           });
-  };
-  return (cluster_.count_wiped_replicas(channel) >= 2 || has_lossy_takeover) &&
-         std::ranges::none_of(cluster_.get_nodes(), can_replay);
+  if (log_.count_lossy_takeovers(channel) > 0 && holders_.was_unreachable(cursor.next_bundle)) return true;
+  return cluster_.count_wiped_replicas(channel) >= 2 &&
+         std::ranges::none_of(cluster_.get_nodes(), [&](const SimulatedNode& node) {
+           const auto found = node.data.disk.replicas.find(channel);
+           return found != node.data.disk.replicas.end() &&
+                  find_first_bundle(found->second) <= cursor.next_bundle;
+         });
 }
 
 bool ChannelWorkload::may_have_expired(Duration start_time) const {

@@ -111,8 +111,7 @@ class ChannelWorkload {
   void check_lost_units_are_kept();
   void check_playout_delay(const Unit& unit);
   void handle_viewer_end(ViewerRecord& record, const std::optional<Error>& error);
-  /// Two disks were wiped or a takeover was lossy, and no reachable replica can replay the bundle at
-  /// `cursor`.
+  /// No reachable replica could replay the bundle at a lossy takeover, or its disks were wiped.
   bool is_bundle_lost(const Cursor& cursor) const;
   /// True if the retention time has passed since `start_time` on the fastest clock of the cluster.
   bool may_have_expired(Duration start_time) const;

@@ -120,6 +120,12 @@ void ClusterRun::finish_channels() {
     if (workload.is_refused()) continue;
     check_history(workload);
     if (!violations_.empty()) return;
+    // These profiles leave every log a quorum.
+    if ((plan_.profile == FaultProfile::processors || plan_.profile == FaultProfile::churn) &&
+        workload.count_lossy_takeovers() > 0) {
+      violations_.add("needless_cut", "name={} has lossy_takeovers={}", workload.get_config().request.name,
+                      workload.count_lossy_takeovers());
+    }
     if (plan_.profile == FaultProfile::processors) check_processor_isolation(workload);
     if (plan_.forbids_stalls) check_stalls(workload);
     spdlog::info("ending the stream: name={}", workload.get_config().request.name);

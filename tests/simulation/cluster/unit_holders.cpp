@@ -10,6 +10,16 @@ constexpr Duration max_replay_age = min_replay_duration * 9 / 10;
 
 }  // namespace
 
+BundleIndex find_first_bundle(const SimulatedDisk::Replica& replica) {
+  if (replica.find_entry(LogIndex{1}) != nullptr) return 0;
+  for (const LogEntry& entry : replica.entries) {
+    const auto* checkpoint = std::get_if<CheckpointRecord>(&entry.record);
+    if (checkpoint != nullptr && checkpoint->replay_from >= replica.get_first_index())
+      return checkpoint->next_bundle;
+  }
+  return UINT64_MAX;
+}
+
 void UnitHolders::sample_faults() {
   const auto sample_host = [this](const SimulatedRuntime& host, bool is_running) {
     if (!is_running || host.is_paused() || simulation_.get_network().has_block(host))
@@ -33,15 +43,18 @@ void UnitHolders::record_acknowledgement(const Unit& unit) {
 void UnitHolders::record_takeover(ChannelId channel) {
   sample_faults();
   stored_units_.clear();
+  BundleIndex first_bundle = UINT64_MAX;
   for (const SimulatedNode& node : cluster_.get_nodes()) {
     const auto replica = node.data.disk.replicas.find(channel);
     if (replica == node.data.disk.replicas.end() || !is_reachable(node.host.get_name())) continue;
+    first_bundle = std::min(first_bundle, find_first_bundle(replica->second));
     for (const LogEntry& entry : replica->second.entries) {
       const auto* record = std::get_if<UnitRecord>(&entry.record);
       if (record != nullptr && !record->unit.has_flag(unit_flags::decode_only))
         stored_units_.emplace(UnitKey(record->unit), node.host.get_name());
     }
   }
+  first_reachable_bundle_ = std::max(first_reachable_bundle_, first_bundle);
 }
 
 std::optional<std::string> UnitHolders::find_holder(UnitKey unit) const {

@@ -5,6 +5,9 @@
 
 namespace tracksplit {
 
+/// Returns the first bundle that `replica` can replay, or UINT64_MAX.
+BundleIndex find_first_bundle(const SimulatedDisk::Replica& replica);
+
 /// Knows which reachable nodes hold the acknowledged units of one channel, from the disks and the faults
 /// alone. A takeover may lose only the other units.
 class UnitHolders {
@@ -23,6 +26,8 @@ class UnitHolders {
 
   /// Returns the name of a host that could have supplied `unit` to the latest takeover, or nothing.
   std::optional<std::string> find_holder(UnitKey unit) const;
+  /// Whether no reachable replica could replay `bundle` at some takeover so far.
+  bool was_unreachable(BundleIndex bundle) const { return bundle < first_reachable_bundle_; }
   /// The host has run, unpaused and with all its links, since before the loss of the quorum.
   bool is_reachable(const std::string& host_name) const;
 
@@ -42,6 +47,7 @@ class UnitHolders {
   std::map<UnitKey, std::string> stored_units_;
   std::map<UnitKey, Acknowledgement> acknowledgements_;
   Acknowledgement last_acknowledgement_;
+  BundleIndex first_reachable_bundle_ = 0;
   uint32_t publisher_index_ = 0;
   std::string ingest_name_;
 };
