@@ -10,7 +10,7 @@ std::vector<const NodeEntry*> list_processors(const ClusterState& state, Source 
 
 /// What admission needs of a pool's nodes.
 struct PoolSummary {
-  ProcessorCapacity capacity;
+  ProcessorCapacity capacity{{}, {}};
   /// Refuses any track, because no node runs.
   std::optional<Error> absence;
   /// Refuses the tracks that fit, because most nodes measure an overload.

@@ -5,6 +5,12 @@
 
 namespace tracksplit {
 
+/// How many starts most processors of a pool allow, and one that allows no more.
+struct PoolWindow {
+  int64_t start_count = INT64_MAX;
+  NodeId limiting_node = NodeId::none;
+};
+
 /// Admits consecutive starts from one pass over the nodes. A batch serves a number of starts in proportion to
 /// the nodes, so that the cost of a start does not grow with the cluster. Its owner also ends it with each
 /// periodic check, which bounds the age of the loads that it has seen.
@@ -29,12 +35,6 @@ class StartBatch {
   void record_start(const ChannelEntry& channel, NodeId ingest);
 
  private:
-  /// How many starts most processors of a pool allow, and one that allows no more.
-  struct PoolWindow {
-    int64_t start_count = INT64_MAX;
-    NodeId limiting_node = NodeId::none;
-  };
-
   const PerSource<PoolSummary>& get_pools();
   NodeId find_unmeasured_processor();
   /// Counts the batch's starts against the window of each processor.
