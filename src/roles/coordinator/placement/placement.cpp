@@ -297,9 +297,14 @@ NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel
   std::vector<NodeId> members = channel.replicas;
   std::erase(members, leaving);
   const NodeId leader = state.get_status(channel.id).leader;
-  // A retiring merger still has the data, so restoring it copies nothing.
+  // A holder of an earlier generation would archive its replica in order to join, and with it the history
+  // that the voters are still fetching.
+  const auto is_history_source = [&](NodeId merger) {
+    return !channel.generations.empty() && contains_node(channel.retiring, merger);
+  };
+  // Any other retiring merger still has the data, so restoring it copies nothing.
   for (const NodeId merger : channel.retiring) {
-    if (state.is_eligible(merger) && !state.get_status(merger).is_suspected &&
+    if (!is_history_source(merger) && state.is_eligible(merger) && !state.get_status(merger).is_suspected &&
         !state.get_status(merger).was_evacuated && !state.get_status(merger).is_partitioned &&
         !has_broken_link(state, merger, members) &&
         !is_machine_taken(state, channel.replicas, leaving, *state.get_view().find_node(merger)))
@@ -311,7 +316,7 @@ NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel
   for (const auto& [id, node] : state.get_view().get_nodes()) {
     if (node.role != Role::merger || !state.is_available(id) || state.get_status(id).is_suspected ||
         has_broken_link(state, id, {&leader, 1}) || contains_node(channel.replicas, id) ||
-        is_machine_taken(state, channel.replicas, leaving, node))
+        is_history_source(id) || is_machine_taken(state, channel.replicas, leaving, node))
       continue;
     const char* resource = find_exhausted_resource(state, node, demand);
     if (resource != nullptr && !can_shorten_retention(state, node, resource)) continue;
