@@ -50,7 +50,12 @@ Only the chosen one was built. [A model](takeover-model.md) corrected the protoc
 At 600 nodes, a zone's loss congested the links, and 64 takeovers cut logs that still had two running replicas. The seal had waited a fixed 250 ms. It now waits 2 s for a holder whose link is up, and its timeouts
 grow with the network's delay. That was not measured again at that size.
 
+A simulated zone loss on overfull links found two more ways to lose what a running node held. A fetch that took over 500 ms made the recovery leader fall back to an older log; it now waits while the link is up.
+And the coordinator preferred a former holder as the next member, which archived its replica to join, and with it the only history. Viewers then skipped 24 frames whose keyframe was gone. Former holders now wait until two voters have the history.
+
 ## Not solved
 
+- The log of a generation that never committed still outranks a complete earlier one, even an empty log. One of six congested runs lost its first 3 s that way, with an announcement.
+- If the keyframe before a cut is lost with the history, the splice drops the frames up to the next one, and does not announce that.
 - Nothing serves an archived replica, so units that were lost to viewers stay on a disk and out of reach. A recorder could fetch them.
 - A takeover without a survivor drops the history, also if the three mergers were only paused.
