@@ -12,6 +12,7 @@
 #include "protocol/peer/reachability_messages.h"
 #include "protocol/peer/replay_messages.h"
 #include "protocol/peer/replication_messages.h"
+#include "protocol/peer/stage_check_messages.h"
 #include "protocol/peer/stream_messages.h"
 #include "protocol/peer/takeover_messages.h"
 #include "protocol/stored/cluster_event.h"
@@ -65,7 +66,9 @@ constexpr auto all_message_checks = message_checks<
     RelayedClocks, IngestClock, WatchLeader, UnwatchLeader, LeaderNotice, CloseStream, OpenInput, InputUnit,
     EndInput, InputProgress, Subscribe, ReportAudience, SubscribeAccepted, VideoPart, AudioPart, OutputEnded,
     SwitchServer, ServerBusy, MergerLag, ReplayOffer, ReplayRequest, ReplayUnit, ReplayEnd, PublishReplayEnd,
-    ReportActivity, RepeatActivity, ReportUnreachable, EventQuery, EventPage, LogEntry>;
+    IngestSealed, ReplayFinished, LogBehind, UnitsLost, PublishTerm, PublishReplayRequest, PublishReplayUnit,
+    CheckStage, CheckStageReply, ReportActivity, RepeatActivity, ReportUnreachable, EventQuery, EventPage,
+    LogEntry>;
 
 /// Returns the frames of `stream`, encoded again, and the text of the error that ended it.
 std::string split_stream(const Bytes& stream, size_t read_size) {

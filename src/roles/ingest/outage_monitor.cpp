@@ -44,6 +44,12 @@ OutageMonitor::Verdict OutageMonitor::judge_outage(const ChannelOutage& outage) 
     return Verdict::end_channel;
   // A request from another ingest would restart the takeover.
   if (outage.is_coordinator_responsive && takeovers_.reaches_recovery_leader()) return Verdict::wait;
+  const Verdict verdict = judge_connectivity(outage, timing);
+  return verdict == Verdict::advise_switch && std::exchange(is_switch_advised_, true) ? Verdict::wait
+                                                                                      : verdict;
+}
+
+OutageMonitor::Verdict OutageMonitor::judge_connectivity(const ChannelOutage& outage, const Timing& timing) {
   // The coordinator is about to agree, and another ingest would measure the stall from its start again.
   if (outage.is_coordinator_responsive && outage.has_responsive_link && outage.has_failed_majority() &&
       outage.stall_time < timing.get_reply_timeout())
@@ -51,10 +57,9 @@ OutageMonitor::Verdict OutageMonitor::judge_outage(const ChannelOutage& outage) 
   // The detection of a failure, an election and the first commit.
   const Duration failover_time = 3 * timing.silence_timeout;
   if (outage.is_cut_off(timing, failover_time + timing.silence_timeout / 2) ||
-      outage.is_stalled_by_partition(timing))
+      outage.is_stalled_by_partition(timing) || outage.is_probably_cut_off(timing))
     return Verdict::redirect_publisher;
-  return outage.may_be_cut_off(timing) && !std::exchange(is_switch_advised_, true) ? Verdict::advise_switch
-                                                                                   : Verdict::wait;
+  return outage.may_be_cut_off(timing) ? Verdict::advise_switch : Verdict::wait;
 }
 
 }  // namespace tracksplit

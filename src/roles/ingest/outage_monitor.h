@@ -14,6 +14,9 @@ class OutageMonitor {
 
   OutageMonitor(IngestContext& context, LeaderStream& stream);
 
+  /// Decides whether another ingest may serve the publisher better.
+  static Verdict judge_connectivity(const ChannelOutage& outage, const Timing& timing);
+
   void record_progress();
   /// See LogBehind.
   void record_log_behind() { takeovers_.set_log_behind(true); }
