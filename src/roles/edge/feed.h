@@ -30,6 +30,9 @@ struct FeedStatus {
   bool may_be_cut_off = false;
   /// `may_be_cut_off` has lasted too long for the viewers that cannot hedge.
   bool is_probably_cut_off = false;
+  /// Most of the mergers have been unreachable for long without a takeover, and so has another edge, which
+  /// may be with them beyond a partition.
+  bool is_probably_behind = false;
   /// The feed is incomplete, and no copy of its log remains.
   bool is_lost = false;
   /// No merger has served the feed for long, and a later broadcast has taken the channel's name.

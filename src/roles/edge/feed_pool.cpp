@@ -442,6 +442,8 @@ void FeedPool::evaluate_outage(const Feed& feed, FeedStatus& status) const {
   status.is_cut_off = outage.is_cut_off(timing, resolution_time) &&
                       (topology_.choose_other_edge() != nullptr || !directory_.is_coordinator_reachable());
   status.is_probably_cut_off = outage.is_probably_cut_off(timing) && topology_.choose_other_edge() != nullptr;
+  status.is_probably_behind =
+      outage.has_failed_majority() && outage.stall_time >= max_output_delay && topology_.has_down_edge();
   // All of the mergers may be on this side of a partition, and have been taken over on the other one.
   const bool may_be_replaced = !outage.is_coordinator_responsive &&
                                outage.stall_time >= 2 * timing.silence_timeout && !feed.get_range() &&

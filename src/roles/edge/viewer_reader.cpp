@@ -40,7 +40,11 @@ std::optional<ReadResult> check_route(const ViewerPosition& position, SwitchAdvi
   const bool leaves_on_suspicion = !can_switch && !position.get_writer().is_internal();
   // A delay may hold seconds of bundles, which play while the viewer looks for another edge.
   const bool has_held_bundles = can_switch && position.is_streaming() && !position.has_all_bundles();
-  if ((status.is_cut_off && !has_held_bundles) || (status.is_probably_cut_off && leaves_on_suspicion)) {
+  // If the quorum is really lost, the viewer returns with a cursor, and then waits before its next attempt.
+  const bool is_behind = status.is_probably_behind && position.has_all_bundles() &&
+                         (!position.get_request().cursor || position.get_feed_age() >= max_output_delay);
+  if ((status.is_cut_off && !has_held_bundles) ||
+      ((status.is_probably_cut_off || is_behind) && leaves_on_suspicion)) {
     ++position.get_context().counters.cut_off_viewer_count;
     return make_redirect(position, "this edge cannot reach the channel's mergers");
   }

@@ -547,6 +547,21 @@ TEST_F(NativeSessionTest, EdgeInAMinorityZoneRedirectsAViewerThatCannotHedge) {
   }
 }
 
+TEST_F(NativeSessionTest, ViewerThatCannotHedgeIsRedirectedIfAnotherEdgeIsDownWithTheMajority) {
+  const NodeId other_id = add_edge().directory->get_self_id();
+  add_viewer({.addresses = {edge.address}});
+  simulation.run_for(1s);
+  for (const size_t index : {0, 1}) simulation.get_network().partition(*edge.host, *merger_hosts[index]);
+  for (const NodeId id : {NodeId{1}, NodeId{2}, other_id}) {
+    view.nodes[id].state = NodeState::down;
+    view.notify_node_change(id);
+  }
+  simulation.run_for(5s);
+  const Duration start_time = simulation.get_time();
+  EXPECT_EQ(receive_error(WatchRequest{.channel = "news"}).value().code, ErrorCode::unavailable);
+  EXPECT_LT(simulation.get_time() - start_time, 200ms);
+}
+
 TEST_P(ViewerSessionTest, ResumingViewersDoNotWaitForTheJoinPointOfANewFeed) {
   const EdgeNode& other_edge = add_edge();
   const Recording& spanish = add_viewer();
