@@ -1,4 +1,5 @@
-set(fixed_cases silent_source_loses_units tls_half_close_truncates_response deposed_leader_loses_units)
+set(fixed_cases minority_edge_holds_plain_viewers
+                silent_source_loses_units tls_half_close_truncates_response deposed_leader_loses_units)
 
 file(GLOB case_paths CONFIGURE_DEPENDS cases/*.py)
 foreach(path IN LISTS case_paths)

@@ -46,6 +46,18 @@ const Feed* FeedPool::find_live_feed(ChannelId channel) const {
   return route != nullptr ? route->feed.get() : nullptr;
 }
 
+Feed* FeedPool::find_replaced_feed(ChannelId channel, const Cursor& cursor) const {
+  for (const auto& [key, route] : get_routes(channel)) {
+    Feed& feed = *route->feed;
+    if (feed.is_replaced() && !feed.get_range() && !feed.get_error() &&
+        feed.get_generations().get_latest() == cursor.incarnation &&
+        BundleRange{feed.get_cache()->get_first_index(), feed.get_cache()->get_video_end()}.contains(
+            cursor.next_bundle))
+      return &feed;
+  }
+  return nullptr;
+}
+
 Feed& FeedPool::get_live_feed(const ChannelEntry& channel, bool has_cursor) {
   Route* route = find_live_route(channel.id);
   if (route == nullptr) return add_feed(channel, std::nullopt);

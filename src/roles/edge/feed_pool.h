@@ -30,6 +30,8 @@ class FeedPool {
            const EdgeOptions& options);
 
   const Feed* find_live_feed(ChannelId channel) const;
+  /// Returns a feed that a takeover has replaced, and that has the bundle at `cursor`, or null.
+  Feed* find_replaced_feed(ChannelId channel, const Cursor& cursor) const;
   /// Creates the feed if necessary. `has_cursor` says that the caller resumes, so it needs old bundles too.
   Feed& get_live_feed(const ChannelEntry& channel, bool has_cursor);
   /// Returns a replay feed whose range contains `index`, or null at max_replay_count. With

@@ -12,6 +12,13 @@ constexpr BundleIndex max_splice_bundle_count = 1024;
 
 bool has_media_timestamp(const TrackTimestamps& timestamps) { return timestamps.frame || timestamps.packet; }
 
+// Its remaining bundles may have units that the later generation lacks.
+bool can_read_replaced_feed(const ViewerPosition& position) {
+  return position.get_state() <= ViewerPosition::State::streaming && position.get_next_bundle() &&
+         position.get_feed().get_generations().contains(position.get_generation()) &&
+         !position.has_all_bundles();
+}
+
 // The viewer may have left another edge in the middle of its splice.
 void resume_splice(ViewerPosition& position, const Generations& generations) {
   const TrackTimestamps& timestamps = position.get_last_timestamps();
@@ -97,13 +104,7 @@ ReadResult end_packaged_generation(ViewerPosition& position, const Generations& 
 
 std::optional<ReadResult> follow_generation(ViewerPosition& position) {
   const Feed& feed = position.get_feed();
-  if (feed.is_replaced()) {
-    // Its remaining bundles may have units that the later generation lacks.
-    if (position.is_streaming() && !position.has_all_bundles() &&
-        position.get_next_bundle() < position.get_generation_end())
-      return std::nullopt;
-    return position.attach_to_live_feed();
-  }
+  if (feed.is_replaced() && !can_read_replaced_feed(position)) return position.attach_to_live_feed();
   const std::optional<size_t> output_index = position.find_output_index();
   if (!output_index || position.get_generation() == ChannelId::none) return std::nullopt;
   const Generations& generations = feed.get_generations();

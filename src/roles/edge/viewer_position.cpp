@@ -24,6 +24,10 @@ void ViewerPosition::start_reading(ChannelId channel, std::optional<BundleIndex>
   } else {
     request_.last_timestamps = {};
   }
+  const bool is_resuming = first_bundle && !writer_.is_internal();
+  if (Feed* feed =
+          is_resuming ? context_.feeds.find_replaced_feed(channel, {generation_, *first_bundle}) : nullptr)
+    return attach_to_feed(*feed);
   attach_to_live_feed();
 }
 

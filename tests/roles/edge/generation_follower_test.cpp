@@ -253,7 +253,11 @@ TEST_P(TakeoverViewerTest, ViewerKeepsTheCachedUnitsThatTheLogHasLost) {
   stall_at(100);
   channel.lost_count = 20;
   take_over(second_generation, 75, 76);
+  simulation.run_for(200ms);
+  Playback& resumed = start_playback(make_resumption(first_channel, 55));
+  resumed.decoded_name = "10/54";
   simulation.run_for(3s);
+  expect_each_unit_from(resumed, 55);
   expect_each_unit_from(playback, 0);
   EXPECT_THAT(playback.losses, IsEmpty());
 }
