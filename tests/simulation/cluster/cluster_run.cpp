@@ -45,6 +45,7 @@ ClusterRun::ClusterRun(RunPlan plan)
 
 void ClusterRun::run() {
   run_steps();
+  if (violations_.empty()) check_cuts();
   if (violations_.empty() && plan_.forbids_stalls) check_survivor_count();
 }
 
@@ -120,12 +121,6 @@ void ClusterRun::finish_channels() {
     if (workload.is_refused()) continue;
     check_history(workload);
     if (!violations_.empty()) return;
-    // These profiles leave every log a quorum.
-    if ((plan_.profile == FaultProfile::processors || plan_.profile == FaultProfile::churn) &&
-        workload.count_lossy_takeovers() > 0) {
-      violations_.add("needless_cut", "name={} has lossy_takeovers={}", workload.get_config().request.name,
-                      workload.count_lossy_takeovers());
-    }
     if (plan_.profile == FaultProfile::processors) check_processor_isolation(workload);
     if (plan_.forbids_stalls) check_stalls(workload);
     spdlog::info("ending the stream: name={}", workload.get_config().request.name);
@@ -267,6 +262,20 @@ void ClusterRun::check_suspensions() {
   bench::ViolationLog log;
   bench::check_suspensions(services_, starvations_.get_starvations(), log);
   add_violations(log);
+}
+
+void ClusterRun::check_cuts() {
+  // In the other profiles, the network or a shortage can delay a majority without a fault of a merger.
+  if (plan_.profile != FaultProfile::processors && plan_.profile != FaultProfile::churn) return;
+  const auto is_affected = [this](const SimulatedNode* node) {
+    return faults_.has_affected_host(node->host.get_name());
+  };
+  if (std::ranges::count_if(cluster_.list_nodes(Role::merger), is_affected) >= 2) return;
+  for (const ChannelWorkload& workload : workloads_) {
+    if (workload.count_lossy_takeovers() == 0) continue;
+    violations_.add("needless_cut", "name={} has lossy_takeovers={}, although at most one merger has failed",
+                    workload.get_config().request.name, workload.count_lossy_takeovers());
+  }
 }
 
 void ClusterRun::check_survivor_count() {

@@ -41,6 +41,7 @@ class ClusterRun {
   void check_history(const ChannelWorkload& workload);
   void add_violations(const bench::ViolationLog& log);
   void check_suspensions();
+  void check_cuts();
   void check_survivor_count();
   std::vector<bench::ChannelService> run_control(uint32_t channel_count);
   void check_stalls(const ChannelWorkload& workload);
