@@ -220,7 +220,7 @@ Bundle BundleCache::edit_bundle(size_t output_index, BundleIndex index, Renditio
   auto& [packets, captions] = bundle.audio;
   packets.erase(packets.begin(), packets.begin() + static_cast<ptrdiff_t>(edit.removed_packet_count));
   captions.erase(captions.begin(), captions.begin() + static_cast<ptrdiff_t>(edit.removed_caption_count));
-  if (edit.video == BundleEdit::Video::removed) return bundle;
+  if (edit.video == BundleEdit::Video::removed || edit.video == BundleEdit::Video::lost) return bundle;
   const std::optional<BundleIndex> keyframe =
       edit.video == BundleEdit::Video::with_references
           ? find_keyframe(rendition == all_renditions ? best_rendition : rendition, {first_index_, index + 1})
@@ -233,6 +233,15 @@ Bundle BundleCache::edit_bundle(size_t output_index, BundleIndex index, Renditio
     }
   }
   return bundle;
+}
+
+UnitsLost BundleCache::list_losses(BundleIndex index, const BundleEdit& edit) const {
+  const Entry& entry = get_entry(index);
+  UnitsLost loss{entry.losses};
+  if (edit.video == BundleEdit::Video::lost)
+    loss.ranges.push_back(
+        {Source::video, *entry.frame_timestamp, *entry.frame_timestamp + entry.frame_duration});
+  return loss;
 }
 
 EncodedVideoPart BundleCache::make_video_part(BundleIndex index) const {

@@ -6,6 +6,7 @@
 #include "base/core/check.h"
 #include "base/core/rendition_index.h"
 #include "base/net/shared_frames.h"
+#include "protocol/client/client_messages.h"
 #include "protocol/peer/stream_messages.h"
 #include "roles/edge/release_schedule.h"
 
@@ -25,6 +26,8 @@ struct BundleEdit {
   enum class Video : uint8_t {
     unchanged,
     removed,
+    /// It is removed although the viewer lacks it, because its keyframe is lost.
+    lost,
     /// The frames since the rendition's cached keyframe precede it as decode-only.
     with_references,
   };
@@ -114,6 +117,8 @@ class BundleCache {
   /// Decodes a bundle that the output has received.
   Bundle edit_bundle(size_t output_index, BundleIndex index, RenditionIndex rendition,
                      const BundleEdit& edit) const;
+  /// Returns the ranges that viewers get before the edited bundle.
+  UnitsLost list_losses(BundleIndex index, const BundleEdit& edit = {}) const;
   /// Returns the video part that has filled the entry, apart from its stream and its arrival.
   EncodedVideoPart make_video_part(BundleIndex index) const;
   /// Returns the timestamps of a viewer that has read the output up to `end`.

@@ -216,8 +216,8 @@ SharedFramesPointer Feed::collect_edited_frames(ViewerProtocol protocol, size_t 
   if (protocol == ViewerProtocol::browser)
     return result = get_fragments(rendition).convert_edited_bundle(output_index, index, edit);
   auto frames = std::make_shared<SharedFrames>();
-  if (const std::vector<LostRange>& losses = cache_->get_entry(index).losses; !losses.empty())
-    frames->append(encode_for_viewer(protocol, UnitsLost{losses}));
+  if (const UnitsLost loss = cache_->list_losses(index, edit); !loss.ranges.empty())
+    frames->append(encode_for_viewer(protocol, loss));
   frames->append(encode_for_viewer(protocol, cache_->edit_bundle(output_index, index, rendition, edit)));
   return result = frames;
 }

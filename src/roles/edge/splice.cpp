@@ -93,7 +93,7 @@ BundleEdit::Video Splice::edit_video(const BundleCache& cache, BundleIndex index
   }
   const bool is_decodable = !needs_references() || entry.keyframes.all();
   if (!is_decodable && !cache.find_keyframe(best_rendition, {cache.get_first_index(), index + 1}))
-    return BundleEdit::Video::removed;
+    return BundleEdit::Video::lost;
   decoder_ = Decoder::has_references;
   limits_.frame.reset();
   return is_decodable ? BundleEdit::Video::unchanged : BundleEdit::Video::with_references;

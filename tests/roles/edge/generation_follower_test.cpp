@@ -304,6 +304,21 @@ TEST_P(TakeoverViewerTest, CursorOfAGenerationThatIsNoAncestorNeedsNoEarlierHist
   expect_each_unit_from(start_playback(make_resumption(second_generation, 170)), 170);
 }
 
+TEST_P(TakeoverViewerTest, FramesWhoseKeyframeIsNotRetainedAreNamedAsLost) {
+  stall_at(88);
+  take_over(second_generation, 80, 100);
+  channel.first_retained_index = 70;
+  const Playback& playback = start_playback(make_resumption(first_channel, 88));
+  simulation.run_for(1s);
+  EXPECT_EQ(playback.packets.at(0), 88);
+  EXPECT_EQ(playback.frames.at(0), 90);
+  const auto make_loss = [](uint64_t sequence) {
+    return std::pair(size_t{0},
+                     LostRange{Source::video, get_scripted_time(sequence), get_scripted_time(sequence + 1)});
+  };
+  EXPECT_THAT(playback.losses, ElementsAre(make_loss(88), make_loss(89)));
+}
+
 TEST_P(TakeoverViewerTest, LossOfLaggingCaptionsIsNamed) {
   stall_at(100);
   channel.lost_count = 20;
