@@ -211,6 +211,13 @@ PerSource<std::optional<SourceTime>> LeaseTable::find_obsolete_end(std::optional
         units[watermark].unit.timestamp + LeaseTiming::max_replay_time >= ends[source])
       ends[source].reset();
   }
+  // The lost log may have processed its frames under stricter parameters, so they are withheld instead.
+  const auto has_changed_parameters = [](const TrackConfig& track) {
+    return track.source == Source::video && track.stage.parameters_version != 0;
+  };
+  if (config.tracks[video_track].stage.privacy && std::ranges::any_of(config.tracks, has_changed_parameters))
+    ends.video = std::max(released_time.value_or(SourceTime::min()),
+                          last_timestamp - tracks_[video_track].get_declared_delay());
   return ends;
 }
 

@@ -1,12 +1,15 @@
 #include "roles/merger/progress_reporter.h"
 
+#include "base/core/output_delay.h"
+
 namespace tracksplit {
 
 Duration compute_replay_duration(const MergeState& state) {
   // It covers the releases that are not committed yet, and the pictures that a stage needs before a frame.
   constexpr Duration margin = 2s;
   const std::optional<SourceTime> last_timestamp = state.get_input().find_last_timestamp();
-  Duration unreleased{};
+  // A delayed output is released in bursts, and the rings must not shrink after each.
+  Duration unreleased = compute_max_output_delay(state.get_config());
   for (const Source source : all_sources) {
     const auto& units = state.get_buffers().get_units()[source];
     if (const Position position = state.get_outputs().slowest_positions[source];

@@ -61,6 +61,26 @@ class LeaseTableTest : public testing::Test {
   std::vector<TrackIndex> paused_tracks;
 };
 
+TEST_F(LeaseTableTest, ReplayedFramesAreNotProcessedUnderChangedPrivacyParameters) {
+  ChannelConfig config = ChannelLogBuilder::make_config();
+  config.request.playout_delay = 10s;
+  config.tracks[video_track].stage.privacy = true;
+  config.tracks[video_track].stage.max_latency = 100ms;
+  log.emplace(config);
+  for (int index = 0; index <= 100; ++index) log->add_unit(Source::video, 40ms * index, 40ms, index == 0);
+  elect_leader();
+  const SourceTime released_time(2s);
+  const SourceTime last_timestamp(4s);
+  EXPECT_EQ(table->find_obsolete_end(released_time, last_timestamp).video, std::nullopt);
+
+  log->config.tracks[video_track].stage.parameters_version = 1;
+  const std::optional<SourceTime> end = table->find_obsolete_end(released_time, last_timestamp).video;
+  ASSERT_EQ(end, SourceTime(3900ms));
+  table->skip_units_before(video_track, end.value(), now);
+  perform_effects();
+  EXPECT_EQ(log->state.get_buffers().get_watermark(video_track), Position{98});
+}
+
 TEST_F(LeaseTableTest, LeaseWithBurstyInputLearnsOfAPauseOnceItHasAllUnits) {
   constexpr TrackIndex bursty_track = 1;
   constexpr TrackIndex caption_track = 2;
