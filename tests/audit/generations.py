@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from protocol import Bundle, Progress, WatchAccepted, WatchRequest
+from protocol import VIDEO, Bundle, Progress, WatchAccepted, WatchRequest
 from record import Client, Record
 
 # The coordinator starts no takeover earlier.
@@ -58,7 +58,7 @@ def list_deliveries(client: Client, broadcasts: dict[int, int]) -> Iterator[Deli
                                 if each is not None}
         elif isinstance(message, WatchAccepted):
             generation = message.cursor.incarnation
-            spliced_tracks = set() if broadcasts[generation] == generation else received_tracks.copy()
+            spliced_tracks = set() if broadcasts[generation] == generation else received_tracks | {VIDEO}
         elif isinstance(message, Bundle):
             yield Delivery(time, generation, message, bool(spliced_tracks))
             tracks = {track for track, outputs in enumerate(message.list_tracks()) if outputs}

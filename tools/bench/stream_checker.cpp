@@ -20,6 +20,8 @@ void StreamChecker::handle_accepted(const Cursor& cursor) {
   }
   for (TrackState* track : {&video_, &audio_, &captions_})
     track->is_spliced = track->last_timestamp.has_value();
+  // A viewer that has only a cursor so far gets references with its first frame too.
+  video_.is_spliced = has_takeover_;
 }
 
 std::optional<Duration> StreamChecker::check_bundle(const Bundle& bundle) {

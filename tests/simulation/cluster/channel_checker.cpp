@@ -87,6 +87,8 @@ void ChannelChecker::record_acceptance(ViewerHistory& viewer, ChannelId incarnat
   }
   if (log_.count_lossy_takeovers(log_.find_channel(incarnation)) > 0) {
     for (const auto& [track, units] : viewer.tracks) viewer.spliced_tracks.insert(track);
+    // A viewer that has only a cursor so far gets references with its first frame too.
+    if (previous != ChannelId::none) viewer.spliced_tracks.insert(video_track);
     // The edge also removes the lagging captions of the audio before the viewer's first bundle.
     const OutputConfig& output = config_.outputs[viewer.output_index];
     if (output.caption_track && viewer.tracks.contains(output.audio_track))
