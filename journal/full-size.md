@@ -500,6 +500,9 @@ acknowledged units on two disks.
 **Takeovers fed the congestion.** Every channel kept two running replicas, yet the coordinator's log, which is rate limited, has 111 takeovers for a slow majority and 30 for a silent one, and 64 cuts. Each copied a log's head over the
 links whose queues had caused it. In the run with replacement, the paused coordinator woke and planned 45 more from its stale probes. No simulator profile had shown either.
 
+The checker counted every gap after a splice, also one that a suspension had rejected, and the one example that was looked at ends at a keyframe as those do. The record cannot show that all were such gaps. A simulated run with congested links then
+did lose units, in three ways that [the one log's entry](one-log.md) lists. Their fixes, and the [planner's rules for congestion](takeover-planner.md), have not run at this size.
+
 ## What stands in the way
 
 The network of each machine, not its cores. 5.1 Gbit/s of sources become 55 between nodes, and every hop has a p99 of 37 to 134 ms, of which a frame takes eight. The
