@@ -169,7 +169,8 @@ class Publisher::Impl {
   }
 
   void apply_progress(const PublishProgress& progress) {
-    settled_.end_sequence = progress.next_sequence;
+    for (const Source source : all_sources)
+      settled_.end_sequence[source] = std::max(settled_.end_sequence[source], progress.next_sequence[source]);
     rejected_ranges_.insert(rejected_ranges_.end(), progress.rejected.begin(), progress.rejected.end());
     ring_.add_rejections(progress.rejected);
     while (auto unit = window_.pop_below(progress.next_sequence)) {
@@ -213,7 +214,8 @@ class Publisher::Impl {
     // A channel that has been live waits for capacity, unless the cluster has ended it.
     if (code == ErrorCode::capacity_exhausted) return has_been_accepted_ && error.retry_after > 0us;
     if (code == ErrorCode::incarnation_lost) return !settled_.timestamp_offset;
-    return code == ErrorCode::unavailable || code == ErrorCode::too_slow;
+    // The publisher numbers its units itself, so a gap is the log's, and the next request starts a replay.
+    return code == ErrorCode::unavailable || code == ErrorCode::sequence_gap || code == ErrorCode::too_slow;
   }
 
   /// The incarnation has ended before its first unit, so the window starts a new one.

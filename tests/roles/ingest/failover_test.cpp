@@ -334,6 +334,19 @@ TEST_F(IngestFailoverTest, PublisherCarriesTheSealToAnIngestThatLacksTheGenerati
   expect_complete_stream(600ms);
 }
 
+TEST_F(IngestFailoverTest, PublisherOutlastsALeaderThatHasMissedItsOffer) {
+  start_publisher(addresses);
+  crash_ingest(0);
+  // The fake leader ignores offers until it leads a later generation.
+  FakeLog& log = state.logs[channel];
+  for (int count = 0; count < 10; ++count, log.units.pop_back())
+    --log.progress.next_sequence[log.units.back().source];
+  simulation.run_for(200ms);
+  EXPECT_FALSE(is_finished);
+  finish_takeover(0);
+  expect_complete_stream(2s);
+}
+
 TEST_F(IngestFailoverTest, SlowTakeoverDoesNotMoveThePublisher) {
   start_publisher(addresses);
   for (const size_t index : {0, 2}) crash_merger(index);

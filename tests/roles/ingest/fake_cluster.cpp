@@ -124,7 +124,8 @@ void FakeMerger::handle_message(Link& link, const ReplayEnd& message) {
   const PerSource<uint64_t> end = offer_->settled.end_sequence;
   if (next != end && std::exchange(offer_->has_publisher_ring, false))
     return link.send(ReplayRequest{message.stream, message.session_id, {next, end}, true});
-  // The rest is lost.
+  // The publisher of a closed connection may return. Otherwise the rest is lost.
+  if (message.stream.serial == 0) return offer_.reset();
   next = {std::max(next.video, end.video), std::max(next.audio, end.audio)};
   offer_.reset();
   link.send(ReplayFinished{message.stream});
