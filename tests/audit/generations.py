@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from protocol import VIDEO, Bundle, Progress, WatchAccepted, WatchRequest
+from protocol import Bundle, Progress, WatchAccepted, WatchRequest
 from record import Client, Record
 
 # The coordinator starts no takeover earlier.
@@ -50,20 +50,18 @@ def find_broadcasts(record: Record) -> dict[int, int]:
 def list_deliveries(client: Client, broadcasts: dict[int, int]) -> Iterator[Delivery]:
     """After a lossy takeover, a splice lasts from each acceptance until every track has had a unit."""
     generation = 0
-    received_tracks: set[int] = set()
+    has_cursor = False
     spliced_tracks: set[int] = set()
     for time, message in client.events:
         if isinstance(message, WatchRequest):
-            received_tracks |= {track for track, each in enumerate(message.last_timestamps_us)
-                                if each is not None}
+            has_cursor |= message.cursor is not None
         elif isinstance(message, WatchAccepted):
             generation = message.cursor.incarnation
-            spliced_tracks = set() if broadcasts[generation] == generation else received_tracks | {VIDEO}
+            spliced_tracks = {0, 1, 2} if has_cursor and broadcasts[generation] != generation else set()
+            has_cursor = True
         elif isinstance(message, Bundle):
             yield Delivery(time, generation, message, bool(spliced_tracks))
-            tracks = {track for track, outputs in enumerate(message.list_tracks()) if outputs}
-            received_tracks |= tracks
-            spliced_tracks -= tracks
+            spliced_tracks -= {track for track, outputs in enumerate(message.list_tracks()) if outputs}
 
 
 def find_cut(record: Record, channel: str, broadcasts: dict[int, int], generation: int) -> Cut | None:

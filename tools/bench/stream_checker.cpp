@@ -18,10 +18,8 @@ void StreamChecker::handle_accepted(const Cursor& cursor) {
     // Only the pair of generation and epoch is ordered.
     for (TrackState* track : {&video_, &audio_, &captions_}) track->last_epochs = {};
   }
-  for (TrackState* track : {&video_, &audio_, &captions_})
-    track->is_spliced = track->last_timestamp.has_value();
-  // A viewer that has only a cursor so far gets references with its first frame too.
-  video_.is_spliced = has_takeover_;
+  // The edge also trims the tracks of which the viewer has no unit yet.
+  for (TrackState* track : {&video_, &audio_, &captions_}) track->is_spliced = has_takeover_;
 }
 
 std::optional<Duration> StreamChecker::check_bundle(const Bundle& bundle) {

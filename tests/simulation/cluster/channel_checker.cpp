@@ -85,15 +85,10 @@ void ChannelChecker::record_acceptance(ViewerHistory& viewer, ChannelId incarnat
     viewer.decoder_epoch.reset();
     viewer.highest_epochs.clear();
   }
-  if (log_.count_lossy_takeovers(log_.find_channel(incarnation)) > 0) {
-    for (const auto& [track, units] : viewer.tracks) viewer.spliced_tracks.insert(track);
-    // A viewer that has only a cursor so far gets references with its first frame too.
-    if (previous != ChannelId::none) viewer.spliced_tracks.insert(video_track);
-    // The edge also removes the lagging captions of the audio before the viewer's first bundle.
-    const OutputConfig& output = config_.outputs[viewer.output_index];
-    if (output.caption_track && viewer.tracks.contains(output.audio_track))
-      viewer.spliced_tracks.insert(*output.caption_track);
-  }
+  if (previous == ChannelId::none || log_.count_lossy_takeovers(log_.find_channel(incarnation)) == 0) return;
+  // The edge also trims the tracks of which the viewer has no unit yet.
+  for (const TrackIndex track : list_output_tracks(config_.outputs[viewer.output_index]))
+    viewer.spliced_tracks.insert(track);
 }
 
 void ChannelChecker::record_bundle(ViewerHistory& viewer, const Bundle& bundle) {
