@@ -501,7 +501,7 @@ acknowledged units on two disks.
 links whose queues had caused it. In the run with replacement, the paused coordinator woke and planned 45 more from its stale probes. No simulator profile had shown either.
 
 The checker counted every gap after a splice, also one that a suspension had rejected, and the one example that was looked at ends at a keyframe as those do. The record cannot show that all were such gaps. A simulated run with congested links then
-did lose units, in three ways that [the one log's entry](one-log.md) lists. Their fixes, and the [planner's rules for congestion](takeover-planner.md), have not run at this size.
+did lose units, as [the one log's entry](one-log.md) describes. Their fixes, and the [planner's rules for congestion](takeover-planner.md), have not run at this size.
 
 ## What stands in the way
 

@@ -56,6 +56,6 @@ And the coordinator preferred a former holder as the next member, which archived
 ## Not solved
 
 - The log of a generation that never committed still outranks a complete earlier one, even an empty log. One of six congested runs lost its first 3 s that way, with an announcement.
-- If the keyframe before a cut is lost with the history, the splice drops the frames up to the next one, and does not announce that.
+- If the keyframe before a cut is lost with the history, the splice drops the frames up to the next one. Viewers are told, but no `LossRecord` names them.
 - Nothing serves an archived replica, so units that were lost to viewers stay on a disk and out of reach. A recorder could fetch them.
 - A takeover without a survivor drops the history, also if the three mergers were only paused.
