@@ -64,7 +64,7 @@ The two counts of announced losses are not comparable, because the schedules dif
 2. **A viewer that reconnected just after a cut bypassed its edge's cache.** It lost 2.5 s, or stalled for the whole delay, while other viewers of that edge got those units. The edge now serves it the replaced generation.
    That did not recur.
 3. **A merger aborted 17 ms after its start.** The check in `TlsRecordCipher`'s constructor failed, once in all runs. The first `EVP_CIPHER_fetch` in the shared library context races between handshake threads in OpenSSL 3.0.
-   In a separate program with four threads, 3,160 of 6,000 first fetches returned null, and none after one earlier fetch. The race is older than the takeover. It was still open when the audit ended.
+   In a separate program with four threads, 3,160 of 6,000 first fetches returned null, and none after one earlier fetch. The race is older than the takeover. The module's loader now makes that first fetch; the audit did not run again.
 4. **A playout delay outlasts the replay.** Without a surviving replica, the ingest replays about 5 s, even if the publisher holds more. The rest of the delay exists only in the edges' caches. Viewers lost 0.1 to 7 s when they had to change their edge,
    or when a second cut followed within the delay, apparently before the edge had fetched the first one's generation. They were told, and the guarantees state this limit. A related loss of 0.36 s behind a sentence stage was fixed in 78431459.
 5. **The timestamp jump grows with the number of cuts.** It was 60 to 480 days. An RTMP encoder takes it whenever its ingest fails together with a cut, because it must reconnect.

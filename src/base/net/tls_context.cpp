@@ -53,6 +53,8 @@ OSSL_LIB_CTX* load_cipher_module(const std::filesystem::path& path) {
   const std::lock_guard lock(mutex);
   providers.push_back(OSSL_PROVIDER_try_load(library, path.c_str(), /*retain_fallbacks=*/1));
   if (providers.back() == nullptr) throw TlsError("cannot load the cipher module " + path.string());
+  // A context's first fetch fills its store of ciphers. In OpenSSL 3.0, a concurrent one finds nothing.
+  EVP_CIPHER_free(EVP_CIPHER_fetch(library, "id-aes128-GCM", "?provider=tracksplit"));
   return library;
 }
 
