@@ -53,9 +53,33 @@ grow with the network's delay. That was not measured again at that size.
 A simulated zone loss on overfull links found two more ways to lose what a running node held. A fetch that took over 500 ms made the recovery leader fall back to an older log; it now waits while the link is up.
 And the coordinator preferred a former holder as the next member, which archived its replica to join, and with it the only history. Viewers then skipped 24 frames whose keyframe was gone. Former holders now wait until two voters have the history.
 
+## A generation that never committed
+
+Two of eight runs of that congested scenario still lost acknowledged units that a running merger held.
+
+| Cause | Rule |
+| --- | --- |
+| Generation 1 started empty and never committed. Its log had the higher term, so later generations preferred it to the complete one: 3 s lost | A log is excluded if its generations are proven uncommitted, and it lacks a committed entry of an earlier log |
+| Two holders got the seal, but their answers were queued for over 2 s behind other channels' entries. The recovery leader adopted a log of half the length: 0.6 s lost | A cut waits for a former member for as long as its link is responsive, as a fetch does |
+
+The model always adopts the most current answer, so the exclusion is argued:
+
+- **It is always a cut.** The source is then not the most current log, so the takeover is lossy, needs the ingest's seal or all answers, and shares only the source's commit index. That is the model's
+  run in which the excluded holders do not answer. No lossless takeover drops an entry, and the excluded generation has no viewers.
+- **It drops nothing that the generation has acknowledged.** Only a leader acknowledges, after its commit index has passed the generation's record. The answers count that come from the processes named in the
+  generation, if they are still trusted in it, and none may show such an index. Either all voters have answered, or a majority has no entry of any term that an absent voter may have led. The recovery leader alone
+  leads the first term. The same proof is needed for each generation in between that the log may contain. Without it, the higher term wins as before.
+- **The earlier log must be better.** An uncommitted generation usually holds the longest copy, so neither its state nor its commit index decides, and its length includes its own entries. One fetch from the earlier log's
+  committed entry shows whether it has that entry. A field in the seal's answer would save that round trip.
+
+A recovery leader that discarded its own log before a fetch had stayed trusted in the earlier generations, so a further takeover could have counted its empty log as proof. It now loses that trust.
+
+With both rules, the eight runs lost nothing, and had 140 cuts instead of 179. The first rule alone also lost nothing, with 186 cuts, but any change draws these runs anew. All still stall for 16 to 20 s on their overfull links.
+
 ## Not solved
 
-- The log of a generation that never committed still outranks a complete earlier one, even an empty log. One of six congested runs lost its first 3 s that way, with an announcement.
 - If the keyframe before a cut is lost with the history, the splice drops the frames up to the next one. Viewers are told, but no `LossRecord` names them.
+- A generation that cuts while congestion has broken its links to the holders, and then commits, loses what the rings cannot replay. So does one whose absent voters prevent the proof, or whose appends have made the only
+  holder archive its replica.
 - Nothing serves an archived replica, so units that were lost to viewers stay on a disk and out of reach. A recorder could fetch them.
 - A takeover without a survivor drops the history, also if the three mergers were only paused.

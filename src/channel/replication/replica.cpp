@@ -149,7 +149,8 @@ void Replica::handle_tick() {
     if (!leadership->handle_tick()) become_leaderless(environment_.timing.get_election_timeout());
     return;
   }
-  if (auto* takeover = std::get_if<Takeover>(&state_)) return takeover->handle_tick();
+  if (auto* takeover = std::get_if<Takeover>(&state_))
+    return run_takeover_step([&] { takeover->handle_tick(); });
   if (is_detached()) return;
   // A new term would void the vote that is being synced.
   if (environment_.now >= campaign_time_ && (log_.is_state_synced() || has_live_leader())) abandon_leader();

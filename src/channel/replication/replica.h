@@ -126,6 +126,7 @@ class Replica {
   void restart_recovery(uint32_t generation);
   /// Call it with the log's truncation count from before a peer's entries were merged.
   void withdraw_trust_if_truncated(uint64_t truncation_count);
+  void run_takeover_step(const std::function<void()>& step);
   SealAnswer make_seal_answer(uint32_t round) const;
   void send_seal_answers();
 

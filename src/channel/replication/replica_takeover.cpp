@@ -56,6 +56,13 @@ void Replica::withdraw_trust_if_truncated(uint64_t truncation_count) {
                              trusted_generations_.lower_bound(get_generation_number(get_term())));
 }
 
+// Any step can choose a source, and discard the local log for it.
+void Replica::run_takeover_step(const std::function<void()>& step) {
+  const uint64_t truncation_count = log_.get_truncation_count();
+  step();
+  withdraw_trust_if_truncated(truncation_count);
+}
+
 SealAnswer Replica::make_seal_answer(uint32_t round) const {
   const LogIndex commit_index = std::max(get_commit_index(), log_.get_base_index());
   return {.channel = log_.get_channel(),
@@ -78,7 +85,7 @@ void Replica::send_seal_answers() {
   for (auto* takeover = std::get_if<Takeover>(&state_); takeover != nullptr;) {
     const std::optional<uint32_t> round = takeover->find_own_round();
     if (!round || !may_answer(*round)) break;
-    takeover->handle_answer(environment_.self, make_seal_answer(*round));
+    run_takeover_step([&] { takeover->handle_answer(environment_.self, make_seal_answer(*round)); });
   }
   if (!unanswered_seal_) return;
   const auto [peer, round] = *unanswered_seal_;
@@ -101,7 +108,7 @@ void Replica::handle_message(NodeId peer, const SealAnswer& message) {
     // A restored etcd has issued the number twice. The coordinator issues a higher one.
     if (message.last_entry.term >= make_first_term(get_generation_number(get_term())))
       return become_leaderless(0us);
-    takeover->handle_answer(peer, message);
+    run_takeover_step([&] { takeover->handle_answer(peer, message); });
   } else if (auto* leadership = std::get_if<Leadership>(&state_)) {
     Replicator& replicator = leadership->get_replicator();
     if (replicator.get_synced_index(peer) == LogIndex{}) replicator.restart_follower(peer);
@@ -110,7 +117,8 @@ void Replica::handle_message(NodeId peer, const SealAnswer& message) {
 
 void Replica::handle_ingest_seal(NodeId ingest, Term term, std::optional<SourceTime> released_bound) {
   auto* takeover = std::get_if<Takeover>(&state_);
-  if (takeover != nullptr && term == get_term()) takeover->handle_ingest_seal(ingest, released_bound);
+  if (takeover != nullptr && term == get_term())
+    run_takeover_step([&] { takeover->handle_ingest_seal(ingest, released_bound); });
 }
 
 const Takeover::Adoption* Replica::find_adoption() const {

@@ -3,19 +3,16 @@
 #include "channel/replication/recovery.h"
 
 namespace tracksplit {
-namespace {
 
-Membership make_membership(const GenerationEntry& generation) {
+Membership Takeover::make_membership(const GenerationEntry& generation) {
   Membership membership{.placement_version = generation.placement_version};
   for (const GenerationVoter& voter : generation.voters) membership.voters.push_back(voter.id);
   return membership;
 }
 
-uint32_t get_log_generation(const SealAnswer& answer) {
+uint32_t Takeover::get_log_generation(const SealAnswer& answer) {
   return get_generation_number(answer.last_entry.term);
 }
-
-}  // namespace
 
 Takeover::Takeover(ReplicaEnvironment& environment, ReplicaLog& log, const Placement& placement)
     : environment_(environment),
@@ -100,22 +97,8 @@ void Takeover::handle_ingest_seal(NodeId ingest, std::optional<SourceTime> relea
   advance_phase();
 }
 
-NodeId Takeover::find_most_current_node(bool needs_head) const {
-  const auto get_rank = [&](NodeId node) {
-    const SealAnswer& answer = answers_.at(node);
-    return std::tuple(answer.last_entry, !answer.membership.voters.empty(), node == environment_.self);
-  };
-  NodeId best_node = NodeId::none;
-  for (const auto& [node, answer] : answers_) {
-    if ((answer.has_head || !needs_head) &&
-        (best_node == NodeId::none || get_rank(node) > get_rank(best_node)))
-      best_node = node;
-  }
-  return best_node;
-}
-
 std::vector<std::pair<uint32_t, Membership>> Takeover::list_open_generations() const {
-  const NodeId node = find_most_current_node(/*needs_head=*/false);
+  const NodeId node = find_most_current_node(/*is_source=*/false);
   if (node == NodeId::none) return {};
   const uint32_t first_number = get_log_generation(answers_.at(node));
   std::vector<std::pair<uint32_t, Membership>> generations{{first_number, answers_.at(node).membership}};
@@ -130,7 +113,7 @@ std::vector<std::pair<uint32_t, Membership>> Takeover::list_open_generations() c
 bool Takeover::is_lossless(const NodePredicate& is_counted) const {
   const NodeId source = choose_source();
   if (generation_.is_log_behind || unreadable_index_ || source == NodeId::none ||
-      answers_.at(source).last_entry < answers_.at(find_most_current_node(/*needs_head=*/false)).last_entry)
+      answers_.at(source).last_entry < answers_.at(find_most_current_node(/*is_source=*/false)).last_entry)
     return false;
   return std::ranges::all_of(list_open_generations(), [&](const auto& generation) {
     return environment_.is_quorum(generation.second, [&](NodeId node) {
@@ -145,25 +128,41 @@ bool Takeover::has_elapsed(Instant start_time, Duration timeout) const {
   return environment_.now - start_time >= timeout + crossing_count * environment_.network_delay;
 }
 
+bool Takeover::is_earlier_member(NodeId node) const {
+  return contains_node(placement_.retiring, node) ||
+         std::ranges::any_of(list_open_generations(), [&](const auto& generation) {
+           return contains_node(list_members(generation.second), node);
+         });
+}
+
 // A cut without a running holder can lose units and history that a little more time would have saved.
 bool Takeover::is_answer_expected(NodeId node) const {
   if (answers_.contains(node) || contains_node(generation_.silent_mergers, node)) return false;
+  // On a congested link, the answer is queued behind the entries of other channels.
+  if (environment_.is_responsive(node) && is_earlier_member(node)) return true;
   const PeerState peer = environment_.get_peer_state(node);
   const ReplicationTiming& timing = environment_.timing;
   return !has_elapsed(start_time_, peer.is_up && peer.can_reply ? timing.links.get_operation_timeout()
                                                                 : timing.get_seal_timeout());
 }
 
+bool Takeover::is_any_answer_expected() const {
+  return std::ranges::any_of(list_holders(), [this](NodeId node) { return is_answer_expected(node); });
+}
+
+bool Takeover::has_all_answers() const {
+  return std::ranges::all_of(list_holders(), [this](NodeId node) { return answers_.contains(node); });
+}
+
 bool Takeover::may_cut() const {
-  const std::vector<NodeId> holders = list_holders();
-  if (std::ranges::any_of(holders, [this](NodeId node) { return is_answer_expected(node); })) return false;
+  if (is_any_answer_expected()) return false;
   if (is_ingest_sealed_) return true;
   if (generation_.ingest != NodeId::none && !has_elapsed(start_time_, environment_.timing.get_seal_timeout()))
     return false;
   // Nothing could replay what a cut loses, so no missing node may hold a further unit.
   const NodeId source = choose_source();
   return (source != NodeId::none && answers_.at(source).has_stream_end && !unreadable_index_) ||
-         std::ranges::all_of(holders, [this](NodeId node) { return answers_.contains(node); });
+         has_all_answers();
 }
 
 void Takeover::advance_phase() {
@@ -172,6 +171,7 @@ void Takeover::advance_phase() {
     if (has_elapsed(fetching->request_time, fetching->timeout)) handle_fetch_timeout();
     return;
   }
+  if (!exclude_uncommitted_logs()) return;
   if (const auto* confirming = std::get_if<Confirming>(&phase_)) {
     if (is_lossless([&](NodeId node) { return confirming->confirmed_nodes.contains(node); }))
       return start_fetch(true);
@@ -195,11 +195,23 @@ void Takeover::advance_phase() {
 void Takeover::start_fetch(bool is_lossless) {
   const NodeId source = choose_source();
   const EntryId last_entry = source == NodeId::none ? EntryId{} : answers_.at(source).last_entry;
-  // The local log is ahead only if it lacks its head, and then nothing can be rebuilt from it.
+  // The local log is ahead only if it lacks its head, or if its generation is excluded.
   if (source != environment_.self && log_.get_last_entry() >= last_entry) log_.discard_entries();
   if (source == environment_.self || log_.get_last_entry() == last_entry) return adopt_log(is_lossless);
-  phase_.emplace<Fetching>(Fetching{source, is_lossless, environment_.timing.get_reply_timeout()});
+  phase_.emplace<Fetching>(Fetching{.source = source,
+                                    .nonce = to_integer(generation_.term),
+                                    .is_lossless = is_lossless,
+                                    .timeout = environment_.timing.get_reply_timeout()});
   send_fetch(log_.get_last_entry());
+}
+
+// The reply to a fetch starts after `entry` only if the source has it.
+void Takeover::start_comparison(NodeId source, EntryId entry) {
+  phase_.emplace<Fetching>(Fetching{.source = source,
+                                    .nonce = environment_.generate_random(),
+                                    .compared_entry = entry,
+                                    .timeout = environment_.timing.get_reply_timeout()});
+  send_fetch(entry);
 }
 
 void Takeover::handle_fetch_timeout() {
@@ -208,7 +220,7 @@ void Takeover::handle_fetch_timeout() {
   if (!environment_.is_up(fetching.source)) return abandon_fetch();
   fetching.timeout *= 2;
   environment_.send(fetching.source, Seal{log_.get_channel(), generation_.term, 0});
-  send_fetch(log_.get_last_entry());
+  send_fetch(fetching.compared_entry.value_or(log_.get_last_entry()));
 }
 
 void Takeover::abandon_fetch() {
@@ -222,14 +234,19 @@ void Takeover::abandon_fetch() {
 void Takeover::send_fetch(EntryId position) {
   auto& fetching = std::get<Fetching>(phase_);
   fetching.request_time = environment_.now;
-  environment_.send(fetching.source,
-                    RecoveryFetch{log_.get_channel(), to_integer(generation_.term), position});
+  environment_.send(fetching.source, RecoveryFetch{log_.get_channel(), fetching.nonce, position});
 }
 
 void Takeover::handle_entries(NodeId peer, RecoveryEntries message) {
   const auto* fetching = std::get_if<Fetching>(&phase_);
-  if (fetching == nullptr || peer != fetching->source || message.nonce != to_integer(generation_.term))
-    return;
+  if (fetching == nullptr || peer != fetching->source || message.nonce != fetching->nonce) return;
+  if (fetching->compared_entry) {
+    const std::vector<LogEntry> entries = decode_entries(message.suffix.entries);
+    record_comparison(peer, *fetching->compared_entry, message.suffix.previous,
+                      entries.empty() ? Term{} : entries.front().term);
+    phase_.emplace<Sealing>();
+    return advance_phase();
+  }
   const std::optional<EntryId> position = merge_fetched_entries(environment_, log_, std::move(message));
   if (!position) return;
   log_.get_last_entry() >= answers_.at(peer).last_entry ? adopt_log(fetching->is_lossless)

@@ -50,6 +50,9 @@ class Takeover {
   };
   struct Fetching {
     NodeId source = NodeId::none;
+    uint64_t nonce = 0;
+    /// If set, nothing is merged: the reply only shows whether the source has this entry.
+    std::optional<EntryId> compared_entry;
     bool is_lossless = false;
     /// Doubles whenever it expires, because each request repeats a chunk.
     Duration timeout{};
@@ -57,27 +60,47 @@ class Takeover {
   };
   using NodePredicate = std::function<bool(NodeId)>;
 
+  static Membership make_membership(const GenerationEntry& generation);
+  static uint32_t get_log_generation(const SealAnswer& answer);
+
   void advance_phase();
   void send_seal(NodeId peer);
   /// All nodes that may hold the log, or vote in an earlier generation.
   std::vector<NodeId> list_holders() const;
-  /// Returns none if no answer qualifies.
-  NodeId find_most_current_node(bool needs_head) const;
-  NodeId choose_source() const { return find_most_current_node(/*needs_head=*/true); }
   /// The number and the voters of each generation that may have committed an entry which no answer has.
   std::vector<std::pair<uint32_t, Membership>> list_open_generations() const;
   bool is_lossless(const NodePredicate& is_counted) const;
   /// `timeout` grows with the delay of this node's network.
   bool has_elapsed(Instant start_time, Duration timeout) const;
+  /// Whether `node` is known as a member of an earlier generation.
+  bool is_earlier_member(NodeId node) const;
   /// Whether a cut waits for the first answer of `node`.
   bool is_answer_expected(NodeId node) const;
+  bool is_any_answer_expected() const;
+  bool has_all_answers() const;
   bool may_cut() const;
   void start_fetch(bool is_lossless);
+  void start_comparison(NodeId source, EntryId entry);
   void handle_fetch_timeout();
   /// Asks the source again, and decides anew.
   void abandon_fetch();
   void send_fetch(EntryId position);
   void adopt_log(bool is_lossless);
+
+  // takeover_source.cpp
+  /// Returns none if no answer qualifies. A source needs its head, and a generation that is not excluded.
+  NodeId find_most_current_node(bool is_source) const;
+  NodeId choose_source() const { return find_most_current_node(/*is_source=*/true); }
+  /// The last committed entry of the logs before `generation_number` that could be adopted.
+  EntryId find_earlier_commit(uint32_t generation_number) const;
+  /// Neither the directory nor an answer shows a commit in `generation`, or in a later one.
+  bool may_be_uncommitted(const GenerationEntry& generation) const;
+  bool is_proven_uncommitted(const GenerationEntry& generation) const;
+  /// `match` is the last entry of `source` up to `entry`. `next_term` is that of the next one, or zero.
+  void record_comparison(NodeId source, EntryId entry, EntryId match, Term next_term);
+  /// Excludes the logs that have committed nothing since a cut, and lack a committed entry of an earlier log.
+  /// Returns false while that decision awaits a message.
+  bool exclude_uncommitted_logs();
 
   ReplicaEnvironment& environment_;
   ReplicaLog& log_;
@@ -88,6 +111,9 @@ class Takeover {
   uint32_t round_ = 0;
   std::map<NodeId, SealAnswer> answers_;
   std::set<NodeId> asked_nodes_;
+  /// By a log's generation and a compared entry: if the log lacks it, the term in which that log continues.
+  std::map<std::pair<uint32_t, EntryId>, std::optional<Term>> missing_entries_;
+  std::set<uint32_t> excluded_generations_;
   std::optional<LogIndex> unreadable_index_;
   bool is_ingest_sealed_ = false;
   std::optional<SourceTime> released_bound_;
