@@ -83,3 +83,4 @@ With both rules, the eight runs lost nothing, and had 140 cuts instead of 179. T
   holder archive its replica.
 - Nothing serves an archived replica, so units that were lost to viewers stay on a disk and out of reach. A recorder could fetch them.
 - A takeover without a survivor drops the history, also if the three mergers were only paused.
+- Two of 300 `shortages_and_faults` seeds fail a safety check, and were not analysed: in seed 80 a `LossRecord` names one audio unit that a merger held, and in seed 215 a viewer gets one caption twice.
