@@ -18,6 +18,7 @@ In the control plane's simulation, 600 channels whose three mergers pause all ha
 | The replica mover knew nothing of the probe | It restored a paused merger as the third voter, 200 ms after the takeover had replaced it | A failed probe is a suspicion |
 | Congestion added only twice the reported network delay | On 597 nodes, the loss of one zone caused 111 takeovers for a slow majority and 30 for a lost one, 64 of them with a cut, although every channel kept two live replicas. Delays had a tail of 1 to 3 s | Congestion is a state that lasts for 10 s, of a merger or of the cluster. It allows no takeover for slowness, and silence then needs 850 ms. This has not run at that size again |
 | A closed session proved a failure | A coordinator that woke from a pause planned 45 takeovers, because the nodes had left it | Closed sessions count only 1 s after its own pause |
+| Slowness needed two mergers with unreserved capacity | In two of three runs of `audit.fleet`, channels stayed on two disks with syncs of 0.8 s, and were up to 3.4 s late. In the one with logs, the fast disks were fully reserved | Reservations do not count against leaving a slow disk. Nor does congestion if most voters' disks are slow |
 
 The price is a gap of about 1.1 s when two mergers of a congested cluster really fall silent.
 

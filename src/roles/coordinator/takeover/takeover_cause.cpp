@@ -180,7 +180,7 @@ class OutageDiagnosis {
   const LogOutage& outage_;
   const Instant now_;
   const std::vector<NodeId> holders_ = list_remaining_holders(channel_, state_.get_view().get_nodes());
-  const bool is_congested_ = is_channel_congested(probe_, channel_);
+  const bool is_congested_ = is_channel_congested(state_, probe_, channel_);
   std::vector<std::vector<NodeId>> voter_sets_{channel_.replicas};
 };
 
@@ -192,8 +192,13 @@ std::optional<TakeoverCause> find_takeover_cause(const ClusterState& state, cons
   return OutageDiagnosis(state, probe, channel, outage, now).find_cause();
 }
 
-bool is_channel_congested(const MergerProbe& probe, const ChannelEntry& channel) {
-  return std::ranges::any_of(channel.replicas, [&](NodeId merger) { return probe.is_congested(merger); });
+size_t count_slow_disks(const ClusterState& state, const ChannelEntry& channel) {
+  return std::ranges::count_if(channel.replicas, [&](NodeId merger) { return state.has_slow_disk(merger); });
+}
+
+bool is_channel_congested(const ClusterState& state, const MergerProbe& probe, const ChannelEntry& channel) {
+  return 2 * count_slow_disks(state, channel) <= channel.replicas.size() &&
+         std::ranges::any_of(channel.replicas, [&](NodeId merger) { return probe.is_congested(merger); });
 }
 
 bool is_merger_fast(const ClusterState& state, NodeId merger) {

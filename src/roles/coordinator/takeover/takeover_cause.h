@@ -46,8 +46,11 @@ std::optional<TakeoverCause> find_takeover_cause(const ClusterState& state, cons
                                                  const ChannelEntry& channel, const LogOutage& outage,
                                                  Instant now);
 
-/// A takeover copies the log's head over the same full links, so the log then gets much more time.
-bool is_channel_congested(const MergerProbe& probe, const ChannelEntry& channel);
+/// A takeover copies the log's head over the same full links, so the log then gets much more time. That
+/// does not hold if most of its disks are slow, because those alone then explain a stall.
+bool is_channel_congested(const ClusterState& state, const MergerProbe& probe, const ChannelEntry& channel);
+
+size_t count_slow_disks(const ClusterState& state, const ChannelEntry& channel);
 
 /// Whether `merger` commits at its usual speed, as far as its load reports show.
 bool is_merger_fast(const ClusterState& state, NodeId merger);

@@ -121,13 +121,16 @@ void TakeoverPlanner::examine_outage(const ChannelEntry& channel, LogOutage& out
       .ingest = outage.request ? outage.request->ingest : NodeId::none,
       .unreachable = outage.request ? outage.request->message.unreachable_mergers : std::vector<NodeId>{},
       .failure_scores = score_failed_voters(channel),
-      .is_congested = is_channel_congested(probe_, channel)};
+      .is_congested = is_channel_congested(state_, probe_, channel)};
   std::vector<NodeId> voters = choose_takeover_voters(state_, channel, sites);
   if (voters.empty()) return;
   // If the disks are slow everywhere, as on a shared volume, or no merger has capacity, nothing is gained.
+  // But a fast disk is better than a slow one, whatever is reserved on it.
+  const bool has_slow_disk = count_slow_disks(state_, channel) != 0;
   const auto is_better = [&](NodeId merger) {
-    return is_merger_fast(state_, merger) && !probe_.is_congested(merger) &&
-           (contains_node(channel.replicas, merger) || has_replica_capacity(state_, channel, merger));
+    if (!is_merger_fast(state_, merger)) return false;
+    return has_slow_disk || (!probe_.is_congested(merger) && (contains_node(channel.replicas, merger) ||
+                                                              has_replica_capacity(state_, channel, merger)));
   };
   if (cause == TakeoverCause::slow_majority &&
       (!is_better(voters.front()) || std::ranges::count_if(voters, is_better) < 2))

@@ -336,6 +336,22 @@ TEST_F(SlowMergersTest, StalledBroadcastLeavesTwoSlowDisks) {
   for (const size_t index : {0, 1}) EXPECT_THAT(get_entry(id).replicas, Not(Contains(old_voters[index])));
 }
 
+TEST_F(SlowMergersTest, StalledBroadcastLeavesTwoSlowDisksForFullyReservedOnes) {
+  start_with_channel(5);
+  for (TestNode* merger : mergers_) merger->load.disk.capacity = 1'000'000;
+  simulation_.run_for(1s);
+  for (const size_t index : {0, 1}) get_voter(index).load.disk.sync_delay = 300ms;
+  EXPECT_TRUE(report_stall({id}, 750ms));
+}
+
+TEST_F(SlowMergersTest, StalledBroadcastLeavesTwoSlowDisksInACongestedCluster) {
+  start_with_channel(5);
+  for (TestNode* merger : mergers_) merger->load.network_delay = 15ms;
+  simulation_.run_for(600ms);
+  for (const size_t index : {0, 1}) get_voter(index).load.disk.sync_delay = 300ms;
+  EXPECT_TRUE(report_stall({id}, 750ms));
+}
+
 TEST_F(SlowMergersTest, OneSlowDiskCausesNoTakeover) { EXPECT_FALSE(is_taken_over(5, 1)); }
 
 TEST_F(SlowMergersTest, TakeoverNeedsTwoFastDisks) { EXPECT_FALSE(is_taken_over(3, 2)); }
