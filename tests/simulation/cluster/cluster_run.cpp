@@ -270,10 +270,12 @@ void ClusterRun::check_cuts() {
   const auto is_affected = [this](const SimulatedNode* node) {
     return faults_.has_affected_host(node->host.get_name());
   };
-  if (std::ranges::count_if(cluster_.list_nodes(Role::merger), is_affected) >= 2) return;
+  const auto affected_count = std::ranges::count_if(cluster_.list_nodes(Role::merger), is_affected);
+  // In `churn`, the mergers fail one at a time.
+  if (plan_.profile != FaultProfile::churn && affected_count >= 2) return;
   for (const ChannelWorkload& workload : workloads_) {
     if (workload.count_lossy_takeovers() == 0) continue;
-    violations_.add("needless_cut", "name={} has lossy_takeovers={}, although at most one merger has failed",
+    violations_.add("needless_cut", "name={} has lossy_takeovers={}, although no two mergers failed at once",
                     workload.get_config().request.name, workload.count_lossy_takeovers());
   }
 }
