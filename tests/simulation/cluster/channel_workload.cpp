@@ -172,7 +172,7 @@ void ChannelWorkload::handle_entry(NodeId node, ChannelId channel, LogIndex inde
     return;
   if (generation != nullptr) {
     log_.record_takeover(channel, entry.term, replica.get_last_entry().term, *generation);
-    return holders_.record_takeover(channel);
+    return holders_.record_takeover(channel, *generation);
   }
   for (const LostRange& range : loss->ranges)
     checker_.record_loss(channel, range, std::bind_front(&UnitHolders::find_holder, &holders_));
@@ -347,7 +347,7 @@ void ChannelWorkload::handle_viewer_end(ViewerRecord& record, const std::optiona
 
 bool ChannelWorkload::is_bundle_lost(const Cursor& cursor) const {
   const ChannelId channel = log_.find_channel(cursor.incarnation);
-  if (log_.count_lossy_takeovers(channel) > 0 && holders_.was_unreachable(cursor.next_bundle)) return true;
+  if (holders_.was_unreachable(channel, cursor)) return true;
   return cluster_.count_wiped_replicas(channel) >= 2 &&
          std::ranges::none_of(cluster_.get_nodes(), [&](const SimulatedNode& node) {
            const auto found = node.data.disk.replicas.find(channel);

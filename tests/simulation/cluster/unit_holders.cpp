@@ -40,7 +40,7 @@ void UnitHolders::record_acknowledgement(const Unit& unit) {
   acknowledgements_.emplace(UnitKey(unit), last_acknowledgement_);
 }
 
-void UnitHolders::record_takeover(ChannelId channel) {
+void UnitHolders::record_takeover(ChannelId channel, const GenerationRecord& generation) {
   sample_faults();
   stored_units_.clear();
   BundleIndex first_bundle = UINT64_MAX;
@@ -54,7 +54,14 @@ void UnitHolders::record_takeover(ChannelId channel) {
         stored_units_.emplace(UnitKey(record->unit), node.host.get_name());
     }
   }
-  first_reachable_bundle_ = std::max(first_reachable_bundle_, first_bundle);
+  if (!generation.is_lossless) cuts_.push_back({channel, generation.cut.generation, first_bundle});
+}
+
+bool UnitHolders::was_unreachable(ChannelId channel, const Cursor& cursor) const {
+  return std::ranges::any_of(cuts_, [&](const Cut& cut) {
+    return cut.channel == channel && cursor.incarnation < cut.generation &&
+           cursor.next_bundle < cut.first_reachable_bundle;
+  });
 }
 
 std::optional<std::string> UnitHolders::find_holder(UnitKey unit) const {

@@ -22,12 +22,13 @@ class UnitHolders {
   /// The publisher has finished or was replaced, so it replays no unit.
   void record_publisher_end() { ++publisher_index_; }
   /// Lists the units on the disks, before the new generation of `channel` overwrites them.
-  void record_takeover(ChannelId channel);
+  void record_takeover(ChannelId channel, const GenerationRecord& generation);
 
   /// Returns the name of a host that could have supplied `unit` to the latest takeover, or nothing.
   std::optional<std::string> find_holder(UnitKey unit) const;
-  /// Whether no reachable replica could replay `bundle` at some takeover so far.
-  bool was_unreachable(BundleIndex bundle) const { return bundle < first_reachable_bundle_; }
+  /// Whether no reachable replica could replay the next bundle of `cursor` at a lossy takeover of `channel`
+  /// that started a later generation than the cursor's.
+  bool was_unreachable(ChannelId channel, const Cursor& cursor) const;
   /// The host has run, unpaused and with all its links, since before the loss of the quorum.
   bool is_reachable(const std::string& host_name) const;
 
@@ -39,6 +40,12 @@ class UnitHolders {
     std::string ingest_name;
   };
 
+  struct Cut {
+    ChannelId channel = ChannelId::none;
+    ChannelId generation = ChannelId::none;
+    BundleIndex first_reachable_bundle = 0;
+  };
+
   Simulation& simulation_;
   SimulatedCluster& cluster_;
   const SimulatedRuntime& publisher_host_;
@@ -47,7 +54,7 @@ class UnitHolders {
   std::map<UnitKey, std::string> stored_units_;
   std::map<UnitKey, Acknowledgement> acknowledgements_;
   Acknowledgement last_acknowledgement_;
-  BundleIndex first_reachable_bundle_ = 0;
+  std::vector<Cut> cuts_;
   uint32_t publisher_index_ = 0;
   std::string ingest_name_;
 };
