@@ -334,10 +334,10 @@ void ChannelWorkload::handle_viewer_end(ViewerRecord& record, const std::optiona
   if (!error) return;
   const Cursor cursor = record.viewer->get_cursor().value_or(Cursor{});
   const ChannelId channel = log_.find_channel(record.history.incarnation);
-  record.has_expired =
-      (error->code == ErrorCode::cursor_expired &&
-       (may_have_expired(record.cursor_time) || is_bundle_lost(cursor) || log_.may_diverge(channel))) ||
-      (error->code == ErrorCode::unknown_channel && may_channel_be_removed());
+  const bool is_rolled_back = error->message.starts_with("the log of") && log_.may_diverge(channel);
+  record.has_expired = (error->code == ErrorCode::cursor_expired &&
+                        (may_have_expired(record.cursor_time) || is_bundle_lost(cursor) || is_rolled_back)) ||
+                       (error->code == ErrorCode::unknown_channel && may_channel_be_removed());
   if (record.has_expired) return;
   violations_.add("viewer_failed",
                   "name={} viewer={} incarnation={} next_bundle={} is_pinned={} code={} message={}",
