@@ -146,7 +146,9 @@ TEST_P(LiveSurvivingCopyTest, MajorityReturnsWithoutACoordinatorIfThereIsNoSpare
   for (SimulatedNode* merger : majority) SimulatedCluster::kill_node(*merger);
   run_for(4s);
   restart_edges();
-  EXPECT_FALSE(read_output().is_finished);
+  const size_t live_bundle_count = count_live_bundles();
+  const Reading reading = read_output();
+  EXPECT_FALSE(reading.is_finished);
 
   for (SimulatedNode* coordinator : get_cluster().list_nodes(Role::coordinator)) coordinator->host.pause();
   for (SimulatedNode* merger : majority) get_cluster().start_node(*merger);
@@ -155,6 +157,8 @@ TEST_P(LiveSurvivingCopyTest, MajorityReturnsWithoutACoordinatorIfThereIsNoSpare
   for (SimulatedNode* coordinator : get_cluster().list_nodes(Role::coordinator)) coordinator->host.resume();
   run_for(5s);
   finish_run();
+  EXPECT_KNOWN_ISSUE(reading.bundle_count == 0) << "the viewer waits for a second merger";
+  EXPECT_GE(reading.bundle_count, live_bundle_count - 2);
 }
 
 TEST_P(LiveSurvivingCopyTest, FormerMajorityIsErasedWhileASpareIsPaused) {

@@ -205,7 +205,7 @@ TEST_F(MergerOutageTest, NothingIsCutWhileTheMergersStartInTurn) {
     run_for(300ms);
   }
   run_for(8s);
-  EXPECT_EQ(get_workload().count_lossy_takeovers(), 0);
+  expect_takeovers(0);
   finish_run();
 }
 
