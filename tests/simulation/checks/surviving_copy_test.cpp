@@ -14,6 +14,7 @@ class SurvivingCopyTest : public ScriptedRunTest {
     /// Of the frames that are shown.
     std::vector<uint64_t> sequences;
     bool is_finished = false;
+    bool has_loss = false;
     std::optional<Error> error;
   };
 
@@ -35,7 +36,8 @@ class SurvivingCopyTest : public ScriptedRunTest {
                              [&](const std::optional<Error>& error) {
                                reading.is_finished = true;
                                reading.error = error;
-                             }});
+                             },
+                         .on_loss = [&](const UnitsLost&) { reading.has_loss = true; }});
     run_for(2s);
     return reading;
   }
@@ -118,6 +120,26 @@ TEST_F(SurvivingCopyTest, EndedShowDoesNotExpireWhileAllOfItsMergersAreDown) {
   for (SimulatedNode* merger : replicas) get_cluster().start_node(*merger);
   restart_edges();
   EXPECT_EQ(read_output().bundle_count, count_live_bundles());
+}
+
+TEST_F(SurvivingCopyTest, HistoryIsReadableAfterThreePausedMergersReturn) {
+  plan.cluster.node_counts[Role::merger] = 6;
+  start_run();
+  // A replay would restore a shorter history.
+  run_for(2 * min_replay_duration);
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  for (SimulatedNode* merger : replicas) merger->host.pause();
+  run_for(5s);
+  expect_takeovers(1);
+  for (SimulatedNode* merger : replicas) merger->host.resume();
+  run_for(10s);
+  expect_live_viewer(2s);
+  restart_edges();
+  const Reading reading = read_output();
+  ASSERT_FALSE(reading.sequences.empty());
+  ASSERT_EQ(reading.has_loss, reading.sequences.front() > 0);
+  EXPECT_KNOWN_ISSUE(reading.has_loss) << "the history on the returned mergers is announced as lost";
+  expect_complete_log();
 }
 
 TEST_F(SurvivingCopyTest, SparesCopyAnEndedShowWithoutAQuorum) {
