@@ -88,6 +88,34 @@ TEST_F(UnitLossTest, PublisherCompletesTheLogIfTheIngestFailsToo) {
   expect_complete_log();
 }
 
+TEST_F(UnitLossTest, ViewerIsToldOfTheLostUnitsThatAreOlderThanTheReplay) {
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  // Without coordinators, no spare replaces the lagging replica.
+  const std::vector<SimulatedNode*> coordinators = get_cluster().list_nodes(Role::coordinator);
+  for (SimulatedNode* coordinator : coordinators) coordinator->host.pause();
+  for (const size_t index : {0, 1}) get_network().partition(replicas[index]->host, replicas[2]->host);
+  run_for(2 * min_replay_duration);
+  ASSERT_NO_FATAL_FAILURE(record_acknowledged_units());
+  erase_disks({replicas[0], replicas[1]});
+  get_network().heal_partitions();
+  for (SimulatedNode* coordinator : coordinators) coordinator->host.resume();
+  run_for(8s);
+  expect_takeovers(1);
+
+  restart_nodes(Role::edge);
+  run_for(1s);
+  const Recording& output = add_viewer({first_incarnation, 0}, true);
+  run_for(3s);
+  expect_live_recording(output);
+  EXPECT_GT(get_workload().count_lost_units(), 0);
+  EXPECT_EQ(subtract_units(acknowledged_units, output.units).size(), get_workload().count_lost_units());
+  for (const Source source : all_sources)
+    EXPECT_THAT(output.losses, testing::Contains(testing::Field(&LostRange::source, source)));
+  // finish_run checks that the announced ranges cover each unit that this viewer lacks.
+  get_workload().add_recording_viewer();
+  finish_run();
+}
+
 /// The parameter is whether the ingest fails together with the two disks.
 class LateReplayTest : public UnitLossTest, public testing::WithParamInterface<bool> {
  protected:
