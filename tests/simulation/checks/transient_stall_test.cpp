@@ -1,3 +1,4 @@
+#include "known_issues/expected_failure.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {
@@ -84,6 +85,29 @@ TEST_P(TransientStallTest, SlowSyncsSuspendNothing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Durations, TransientStallTest, testing::Values(1000, 1400, 1800),
+                         testing::PrintToStringParamName());
+
+class ThreadedStallTest : public TransientStallTest {
+ protected:
+  ThreadedStallTest() { plan.cluster.has_work_threads = true; }
+};
+
+TEST_P(ThreadedStallTest, PauseOfTheMachineSuspendsNothing) {
+  add_cpu_contention();
+  pause_nodes({Role::ingest, Role::merger, Role::video_processor, Role::audio_processor, Role::edge},
+              duration);
+  run_for(4s);
+  const auto suspended_count = std::ranges::count_if(run->get_workloads(), [](ChannelWorkload& workload) {
+    EXPECT_GT(workload.get_incarnation_count(), 0);
+    return !workload.get_service().suspensions.empty();
+  });
+  if (duration < 1800ms) {
+    EXPECT_KNOWN_ISSUE(suspended_count > 0) << "the pause suspends channels needlessly";
+  }
+  EXPECT_EQ(suspended_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Durations, ThreadedStallTest, testing::Values(1000, 1400, 1800),
                          testing::PrintToStringParamName());
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include "known_issues/expected_failure.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {
@@ -85,12 +86,15 @@ TEST_F(VideoPauseTest, DeltaFramesFollowALostQuorumInThePause) {
   run_for(500ms);
   interrupt_quorum();
   run_for(3s);
-  // In a short pause, a viewer starts at the last keyframe, with or without a takeover.
   get_workload().add_live_viewer();
   run_for(1s);
-  EXPECT_GT(get_workload().get_viewers().back().last_bundle_time, run->get_simulation().get_time() - 100ms);
+  const auto& viewer = get_workload().get_viewers().back();
+  EXPECT_GT(viewer.last_bundle_time, run->get_simulation().get_time() - 100ms);
+  const size_t first_bundle_count = viewer.bundle_count;
   run_for(4s);
   expect_complete_video();
+  EXPECT_KNOWN_ISSUE(first_bundle_count >= 100) << "the viewer starts at the keyframe before the pause";
+  EXPECT_LT(first_bundle_count, 100);
 }
 
 TEST_F(VideoPauseTest, ViewerStartsAtOnceInALongPauseAfterALostQuorum) {
