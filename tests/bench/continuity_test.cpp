@@ -26,6 +26,25 @@ TEST(Continuity, ReportsGapOfOverTwoSecondsWithoutAnyFault) {
   }
 }
 
+TEST(Continuity, AllowsCutOnlyIfAMergerFailsBeforeTheRepairOfAnother) {
+  struct Case {
+    int merger_count;
+    std::optional<Duration> second_failure_time;
+    bool is_allowed;
+  };
+  for (const Case& item :
+       {Case{4, std::nullopt, false}, Case{4, 3900ms, true}, Case{4, 4100ms, false}, Case{3, 9s, true}}) {
+    VerifiedRun run(fmt::format("[cluster]\nmergers = {}", item.merger_count));
+    fail_nodes(run, Role::merger, 1);
+    if (const auto time = item.second_failure_time)
+      run.cluster.add_node_change({.name = "second", .role = Role::merger, .start = *time});
+    OutputVerifier verifier(run.recorder, run.ledger, run.channel, 0, 0us);
+    verifier.handle_accepted(verifier.add_incarnation(VerifiedRun::incarnation), {ChannelId{8}, 0}, "edge");
+    EXPECT_NE(count_violations(run.recorder.measurements.violations).contains("premature_end"),
+              item.is_allowed);
+  }
+}
+
 TEST(Continuity, AllowsStallOnlyIfTooFewNodesAreLeft) {
   struct Case {
     std::map<Role, int> failed_counts;

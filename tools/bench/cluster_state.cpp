@@ -7,6 +7,8 @@ namespace {
 
 /// A node that returns or joins counts after this time, in which its process starts and reads its disk.
 constexpr Duration node_start_time = 1s;
+/// The time in which the guarantees give the channels of a failed merger three voters again.
+constexpr Duration max_repair_time = 3s;
 /// The share of a processor's cores that stage work can be expected to use.
 constexpr double usable_core_share = 0.8;
 
@@ -179,6 +181,27 @@ bool ClusterState::may_end_channel(const ChannelModel& channel, Duration now) co
     const std::optional<Source> pool = get_processor_pool(change.role);
     return pool ? !has_capacity(*pool, start, now) : group.may_be_refused;
   });
+}
+
+bool ClusterState::may_lose_majority() const {
+  if (!has_fault_records_) return true;
+  const std::lock_guard lock(mutex_);
+  const auto is_merger_failure = [](const NodeChange& change) {
+    return change.role == Role::merger && change.effect == NodeEffect::unavailable;
+  };
+  for (const NodeChange& second : node_changes_) {
+    if (!is_merger_failure(second)) continue;
+    const TimeInterval repair{second.start - max_repair_time, second.start - 1us};
+    const TimeInterval node_start{repair.start - node_start_time, repair.end};
+    const bool could_repair = count_nodes(Role::merger, node_start, NodeEffect::degraded) >= 3 &&
+                              count_nodes(Role::coordinator, node_start, NodeEffect::degraded) >=
+                                  plan_.scenario.cluster.get_node_count(Role::coordinator);
+    for (const NodeChange& first : node_changes_) {
+      if (!is_merger_failure(first) || first.name == second.name || first.start > second.start) continue;
+      if (first.start > repair.start || !could_repair) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace tracksplit::bench

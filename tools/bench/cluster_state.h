@@ -80,6 +80,8 @@ class ClusterState {
   bool has_capacity(Source pool, Duration start, Duration end) const;
   /// Whether the cluster has grounds to suspend or end the admitted `channel` at `now`.
   bool may_end_channel(const ChannelModel& channel, Duration now) const;
+  /// Whether a merger failed before the cluster could repair the failure of another.
+  bool may_lose_majority() const;
 
  private:
   struct ChannelTimes {

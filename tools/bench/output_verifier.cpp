@@ -37,8 +37,15 @@ void OutputVerifier::enter_generation(Incarnation& incarnation, const Cursor& cu
 void OutputVerifier::handle_accepted(size_t incarnation_index, const Cursor& cursor,
                                      const std::string& address) {
   Incarnation& incarnation = incarnations_[incarnation_index];
-  if (cursor.incarnation != incarnation.stream.get_cursor().incarnation)
+  if (cursor.incarnation != incarnation.stream.get_cursor().incarnation) {
+    if (!recorder_.cluster.may_lose_majority()) {
+      recorder_.measurements.violations.add(
+          Violation::premature_end, meter_.get_subject(),
+          "incarnation={} ends with a cut, although each merger failure could be repaired before the next",
+          to_integer(incarnation.stream.get_cursor().incarnation));
+    }
     enter_generation(incarnation, cursor);
+  }
   incarnation.stream.handle_accepted(cursor);
   if (is_newest(incarnation_index)) meter_.handle_accepted(address);
 }
