@@ -306,6 +306,19 @@ TEST(Checker, ReportsEachUnitThatASpliceSkipsOrRepeats) {
   }
 }
 
+TEST(Checker, EndsASpliceWhoseTracksStaySilent) {
+  ViolationLog violations;
+  StreamChecker stream("viewer", violations);
+  stream.handle_accepted({ChannelId{1}, 0});
+  stream.handle_accepted({ChannelId{2}, 10});
+  for (uint64_t count = 0; count < StreamChecker::max_splice_bundle_count; ++count) {
+    ASSERT_TRUE(stream.is_splicing());
+    stream.check_bundle({.index = 10 + count});
+  }
+  EXPECT_FALSE(stream.is_splicing());
+  EXPECT_EQ(violations.get_total_count(), 0);
+}
+
 TEST(Checker, AllowsASpliceToSkipOnlyUnitsThatAnyShardSawRejected) {
   Measurements merged;
   merged.skipped_ranges = {{{7, Source::video, 10, 20}, 2}, {{7, Source::audio, 30, 40}, 1}};

@@ -13,6 +13,7 @@ void StreamChecker::handle_accepted(const Cursor& cursor) {
                     to_integer(cursor.incarnation), to_integer(cursor_.incarnation));
   }
   cursor_ = cursor;
+  splice_end_ = cursor.next_bundle + max_splice_bundle_count;
   if (is_new_incarnation) {
     reference_.reset();
     // Only the pair of generation and epoch is ordered.

@@ -15,6 +15,9 @@ inline Epoch get_stage_epoch(const OutputUnit& unit, size_t depth) {
 /// decodability. It follows one viewer across reconnects and takeovers.
 class StreamChecker {
  public:
+  /// A splice ends after this many bundles even if a track stays silent. They last about max_caption_lag.
+  static constexpr uint64_t max_splice_bundle_count = 1024;
+
   /// `subject` names the viewer in violations.
   StreamChecker(std::string subject, ViolationLog& violations)
       : subject_(std::move(subject)), violations_(violations) {}
@@ -37,7 +40,10 @@ class StreamChecker {
     return std::exchange(skipped_ranges_, {});
   }
   /// Whether the next bundle may be trimmed for this viewer alone.
-  bool is_splicing() const { return video_.is_spliced || audio_.is_spliced || captions_.is_spliced; }
+  bool is_splicing() const {
+    return cursor_.next_bundle < splice_end_ &&
+           (video_.is_spliced || audio_.is_spliced || captions_.is_spliced);
+  }
 
   const Cursor& get_cursor() const { return cursor_; }
 
@@ -62,6 +68,7 @@ class StreamChecker {
   ViolationLog& violations_;
   Cursor cursor_;
   bool has_takeover_ = false;
+  BundleIndex splice_end_ = 0;
   std::vector<std::pair<Source, SequenceSet::Range>> skipped_ranges_;
   TrackState video_;
   TrackState audio_;
