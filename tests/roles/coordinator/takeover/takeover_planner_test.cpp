@@ -363,6 +363,23 @@ TEST_F(SlowMergersTest, ChannelLeavesASeverelyOverloadedLeader) {
   EXPECT_NE(get_generation().get_recovery_leader(), old_voters[0]);
 }
 
+TEST_F(SlowMergersTest, TakeoverNeedsTwoOverloadReportsOfTheLeader) {
+  start_with_channel(3);
+  const auto report_long_stall = [this](Duration duration) {
+    for (Duration time{}; time < duration; time += 10ms) {
+      ingest_->directory->request_takeover({.channel = id, .stall_time = 2s});
+      simulation_.run_for(10ms);
+    }
+  };
+  for (const int report_count : {1, 2}) {
+    overload_voter(0);
+    report_long_stall(report_count * load_report_interval);
+    get_voter(0).load = {};
+    report_long_stall(2s);
+    ASSERT_EQ(get_entry(id).generations.size(), report_count - 1);
+  }
+}
+
 TEST_F(SlowMergersTest, OverloadedFollowerCausesNoTakeover) {
   start_with_channel(3);
   overload_voter(1);
