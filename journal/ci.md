@@ -12,6 +12,8 @@ All figures below come from a machine with a load average of 60 to 180, in one r
 | Firefox's five copies of the browser tests run only in `full` | About 30 s, computed from Chromium's durations |
 | clang-tidy's results are cached by content | The scan of all includes takes 18 CPU s, and a whole run about 16 CPU s for each of 750 files |
 | TSan omits 13 single-threaded components and the simulator's seeds | Not measured. They are a third of the release tests' time |
+| The cluster tests with browsers and encoders run under the sanitizers only in `full` | On an idle machine the two remaining steps take 51 and 42 s. The time before was not measured there |
+| `make test` runs after lint, on three quarters of the cores | None. Beside lint, the host had stolen 39% of its CPU time |
 | The upgrade test opens recorded data instead of compiling an invented release | One build less; each release takes 10 s |
 
 ## What failed or was rejected

@@ -33,4 +33,7 @@ the loop is 100 ms late. The holder's transactions therefore compare the value, 
 On 200 machines with TLS, 597 nodes registered in 1.9 and 1.1 s (two runs). With the active coordinator paused under load, only the 16 replaced nodes were declared down. In the run that cut off a zone with
 the active coordinator, exactly its 200 nodes were, against 370 before.
 
+With 1,000 idle nodes on one machine, all registered in 2.3 s, but 2, 7 and 30 were declared down in three runs. Each join had shifted every merger's window of processors, whose handshakes and heartbeats were the suspected cause.
+A merger now dials a window only once it has a replica. Three later runs, which include other changes too, declared only the killed node down.
+
 With 600 simulated nodes, one admission costs about 1.5 ms of real CPU time, mostly in `choose_replicas`. A pass admitted up to 256, so it now stops at 64.

@@ -37,7 +37,8 @@ That rule exists for CPU quotas, which utilization cannot tell from a healthy lo
 
 Until that last fix, each version had 19 to 70% fallback. It looked like saturated mergers, but they were 65% busy; with 64 simulated cores per processor it vanished.
 
-**Real processes have not passed.** No idle machine was available. At a load average of 34 to 45 on 28 cores, 321 channels started and the rest were refused for the ingests' CPU, with a gap of 707 ms.
+**Real processes** passed three of three runs on an idle machine, with gaps of 191, 131 and 112 ms and a p99 of 39 to 47 ms. Release 0.4.0, alternately, needed 9.9 to 10.1 s and had a p99 of 566 to 620 ms.
+A busy machine fails. At a load average of 34 to 45 on 28 cores, 321 channels started and the rest were refused for the ingests' CPU, with a gap of 707 ms.
 Before the change, at a load average of 65, 109 started, with a gap of 182 ms. The two runs are not comparable, but the longer gap shows the risk: the fast step lets a node that is descheduled later take more than it can carry.
 The cap of 575 small channels per core comes from the simulator's costs. `starved_mergers` and `starved_ingests` still pass in simulation.
 
