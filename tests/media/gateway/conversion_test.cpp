@@ -448,15 +448,18 @@ TEST_F(ConversionTest, TruncatedTagsAreNamedAndTheNextKeyframeIsPublished) {
 
 /// Signals the converters among the children of this process, and returns their number.
 int kill_converters(int signal = SIGKILL) {
-  int killed_count = 0;
+  // The list is complete before the first signal, because the gateway replaces a killed converter at once.
+  std::vector<pid_t> process_ids;
   for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
     std::ifstream children(task.path() / "children");
     for (pid_t process_id = 0; children >> process_id;) {
       std::string name;
       std::ifstream(fmt::format("/proc/{}/comm", process_id)) >> name;
-      if (name.starts_with("tracksplit-conv") && kill(process_id, signal) == 0) ++killed_count;
+      if (name.starts_with("tracksplit-conv")) process_ids.push_back(process_id);
     }
   }
+  int killed_count = 0;
+  for (const pid_t process_id : process_ids) killed_count += kill(process_id, signal) == 0 ? 1 : 0;
   return killed_count;
 }
 
