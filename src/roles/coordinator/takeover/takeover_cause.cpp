@@ -201,9 +201,13 @@ bool is_channel_congested(const ClusterState& state, const MergerProbe& probe, c
          std::ranges::any_of(channel.replicas, [&](NodeId merger) { return probe.is_congested(merger); });
 }
 
+bool has_fast_disk(const ClusterState& state, NodeId merger) {
+  const auto& disk = state.get_status(merger).load.disk;
+  return !state.has_slow_disk(merger) && !disk.is_full && disk.sync_delay < max_failover_sync_delay;
+}
+
 bool is_merger_fast(const ClusterState& state, NodeId merger) {
-  return state.is_eligible(merger) && !state.has_slow_disk(merger) &&
-         state.get_status(merger).load.disk.sync_delay < max_failover_sync_delay;
+  return state.is_eligible(merger) && has_fast_disk(state, merger);
 }
 
 }  // namespace tracksplit

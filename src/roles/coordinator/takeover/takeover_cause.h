@@ -50,6 +50,7 @@ std::optional<TakeoverCause> find_takeover_cause(const ClusterState& state, cons
 /// does not hold if most of its disks are slow, because those alone then explain a stall.
 bool is_channel_congested(const ClusterState& state, const MergerProbe& probe, const ChannelEntry& channel);
 
+bool has_fast_disk(const ClusterState& state, NodeId merger);
 size_t count_slow_disks(const ClusterState& state, const ChannelEntry& channel);
 
 /// Whether `merger` commits at its usual speed, as far as its load reports show.

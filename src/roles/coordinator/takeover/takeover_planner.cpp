@@ -128,9 +128,10 @@ void TakeoverPlanner::examine_outage(const ChannelEntry& channel, LogOutage& out
   // But a fast disk is better than a slow one, whatever is reserved on it.
   const bool has_slow_disk = count_slow_disks(state_, channel) != 0;
   const auto is_better = [&](NodeId merger) {
-    if (!is_merger_fast(state_, merger)) return false;
-    return has_slow_disk || (!probe_.is_congested(merger) && (contains_node(channel.replicas, merger) ||
-                                                              has_replica_capacity(state_, channel, merger)));
+    if (has_slow_disk)
+      return has_fast_disk(state_, merger) && state_.is_available(merger) && !state_.is_overloaded(merger);
+    return is_merger_fast(state_, merger) && !probe_.is_congested(merger) &&
+           (contains_node(channel.replicas, merger) || has_replica_capacity(state_, channel, merger));
   };
   if (cause == TakeoverCause::slow_majority &&
       (!is_better(voters.front()) || std::ranges::count_if(voters, is_better) < 2))

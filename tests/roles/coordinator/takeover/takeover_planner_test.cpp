@@ -338,10 +338,12 @@ TEST_F(SlowMergersTest, StalledBroadcastLeavesTwoSlowDisks) {
 
 TEST_F(SlowMergersTest, StalledBroadcastLeavesTwoSlowDisksForFullyReservedOnes) {
   start_with_channel(5);
+  // Less than one replica reserves.
   for (TestNode* merger : mergers_) merger->load.disk.capacity = 1'000'000;
   simulation_.run_for(1s);
   for (const size_t index : {0, 1}) get_voter(index).load.disk.sync_delay = 300ms;
-  EXPECT_TRUE(report_stall({id}, 750ms));
+  ASSERT_TRUE(report_stall({id}, 750ms));
+  for (const size_t index : {0, 1}) EXPECT_THAT(get_entry(id).replicas, Not(Contains(old_voters[index])));
 }
 
 TEST_F(SlowMergersTest, StalledBroadcastLeavesTwoSlowDisksInACongestedCluster) {
