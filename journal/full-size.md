@@ -10,6 +10,8 @@
 4. Do 100,000 browsers join one channel within 5 s, and survive the loss of an edge?
 5. What does the loss of a zone cost now?
 6. Do forced takeovers stay rare when a zone's loss congests the network, or do they feed the congestion? What do the recovery rules gain beside them?
+7. With 6,000 channels, does admission stop where these machines' networks do, and does it refuse nothing at 2,000?
+8. What do two payload copies, placement within a zone and batched decisions gain where the network is the limit?
 
 ## Method
 
