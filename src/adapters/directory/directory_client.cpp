@@ -10,6 +10,7 @@
 #include "adapters/directory/directory_view.h"
 #include "adapters/directory/recent_activity.h"
 #include "adapters/directory/view_history.h"
+#include "protocol/peer/export_messages.h"
 
 namespace tracksplit {
 namespace {
@@ -116,6 +117,15 @@ class DirectoryClient::Impl {
 
   void request_takeover(const RequestTakeover& request) {
     if (is_registered_) send(request);
+  }
+
+  void set_export_handler(std::function<void(const Frame&)> on_frame) {
+    on_export_frame_ = std::move(on_frame);
+  }
+
+  template <class Message>
+  void send_if_registered(const Message& message) {
+    if (is_registered_) send(message);
   }
 
   void announce_drain() {
@@ -236,6 +246,8 @@ class DirectoryClient::Impl {
   }
 
   void handle_frame(const Frame& frame) {
+    if (on_export_frame_ && (frame.type == AssignExports::type || frame.type == FindRecordingReply::type))
+      return on_export_frame_(frame);
     dispatch_frame<RedirectNode, ChannelConfigNotice, DirectoryUpdate, OpenChannelReply, FetchView, DrainNode,
                    MovePublisher, CheckStage>(
         frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
@@ -414,6 +426,7 @@ class DirectoryClient::Impl {
   CacheUpdater cache_;
   NodeEntry self_;
   Handlers handlers_;
+  std::function<void(const Frame&)> on_export_frame_;
 
   const Hello hello_{NodeId{generate_nonzero_random(runtime_)}, Role::coordinator};
   std::optional<CoordinatorSession> session_;
@@ -459,6 +472,18 @@ void DirectoryClient::start(const NodeEntry& self, Handlers handlers) {
 }
 
 const NodeEntry& DirectoryClient::get_self() const { return impl_->get_self(); }
+
+void DirectoryClient::set_export_handler(std::function<void(const Frame&)> on_frame) {
+  impl_->set_export_handler(std::move(on_frame));
+}
+
+void DirectoryClient::send_export_message(const ReportExports& message) {
+  impl_->send_if_registered(message);
+}
+
+void DirectoryClient::send_export_message(const FindRecording& message) {
+  impl_->send_if_registered(message);
+}
 
 NodeId DirectoryClient::get_self_id() const { return impl_->get_self_id(); }
 

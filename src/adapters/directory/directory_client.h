@@ -8,6 +8,9 @@
 
 namespace tracksplit {
 
+struct FindRecording;
+struct ReportExports;
+
 struct DirectoryClientOptions {
   /// The identity of this node's data directory.
   NodeId self_id = NodeId::none;
@@ -67,6 +70,11 @@ class DirectoryClient final : public Directory {
   void announce_drain_end();
   /// The entry that was passed to start().
   const NodeEntry& get_self() const;
+  /// Edges: `on_frame` receives the coordinator's messages of export_messages.h.
+  void set_export_handler(std::function<void(const Frame&)> on_frame);
+  /// Does nothing while no coordinator is reachable.
+  void send_export_message(const ReportExports& message);
+  void send_export_message(const FindRecording& message);
 
  private:
   class Impl;

@@ -214,6 +214,8 @@ struct ChannelConfig {
   uint32_t revision = 0;
   /// The version of the stored show that the broadcast follows, whatever its publishers request; otherwise 0.
   uint64_t show_version = 0;
+  /// The store in which the broadcast is recorded; empty if it is not.
+  std::string recording_store;
 
   bool operator==(const ChannelConfig&) const = default;
 };

@@ -73,8 +73,9 @@ std::optional<HttpResponse> get_multivariant_playlist(const HlsStream& stream, c
     if (!stream.is_ready(named)) return std::nullopt;
     if (named.rendition.get_segments().empty()) return make_text_response(404, "the stream has ended");
   }
-  const std::string text = write_multivariant_playlist(stream.get_incarnation(), stream.get_source_language(),
-                                                       stream.get_renditions());
+  const std::string text =
+      write_multivariant_playlist(std::to_string(to_integer(stream.get_incarnation())) + '/',
+                                  stream.get_source_language(), stream.get_renditions());
   return make_playlist_response(Bytes::copy_from(text), resource);
 }
 

@@ -3,12 +3,11 @@
 #include <algorithm>
 
 #include "base/core/held_picture.h"
-#include "media/h264/renditions.h"
+#include "media/hls/output_renditions.h"
 
 namespace tracksplit {
 namespace {
 
-constexpr std::array<std::string_view, max_rendition_count> video_names{"video", "video-1", "video-2"};
 /// The listed segments, the open one, and one that a delayed playlist of another edge may still list.
 constexpr size_t required_segment_count = Rendition::listed_segment_count + 2;
 constexpr Duration backfill_duration =
@@ -156,40 +155,24 @@ void HlsStream::handle_probe_message(const WatchEnded&) {
 }
 
 void HlsStream::start_outputs() {
-  using Kind = NamedRendition::Kind;
   connections_.clear();
   renditions_.clear();
   renditions_.reserve(max_rendition_count + 2 * description_.languages.size() + 1);
   video_renditions_.clear();
   first_time_.reset();
   aligner_ = OutputAligner(description_.output_delays);
-  add_video_rendition(make_rendition(make_video_packager(load_cmaf_muxer())));
+  add_video_rendition({make_video_packager(load_cmaf_muxer()), first_index_, description_.first_bundle});
   output_renditions_.assign(description_.languages.size(), {});
   for (size_t index = 0; index < description_.languages.size(); ++index) {
-    const auto add_rendition = [&](Kind kind, std::string name, std::string language) {
+    for (NamedRendition& named : make_output_renditions(description_, index, first_index_)) {
       output_renditions_[index].push_back(renditions_.size());
-      renditions_.push_back({kind, std::move(name), std::move(language),
-                             make_rendition(kind == Kind::audio ? make_audio_packager(load_cmaf_muxer())
-                                                                : make_caption_packager())});
-    };
+      renditions_.push_back(std::move(named));
+    }
     const std::string& language = description_.languages[index];
-    // Outputs may carry a late caption in different bundles, so shared captions always come from the first.
-    const std::vector<std::string>& sharing_outputs =
-        description_.has_per_language_captions ? description_.source_caption_outputs : description_.languages;
-    const auto shared = std::ranges::find(sharing_outputs, language);
-    if (!sharing_outputs.empty() && shared == sharing_outputs.begin())
-      add_rendition(Kind::captions, "captions", "");
-    if (shared == sharing_outputs.end() && language != original_language)
-      add_rendition(Kind::captions, "captions-" + language, language);
-    add_rendition(Kind::audio, "audio-" + language, language);
     connections_.push_back(open_connection(
         {.channel = channel_name_, .language = language, .cursor = Cursor{incarnation_, first_index_}},
         [this, index](const Frame& frame) { align_output_frame(index, frame); }));
   }
-}
-
-Rendition HlsStream::make_rendition(std::unique_ptr<Packager> packager) const {
-  return {std::move(packager), first_index_, description_.first_bundle};
 }
 
 void HlsStream::align_output_frame(size_t output_index, const Frame& frame) {
@@ -230,7 +213,10 @@ void HlsStream::add_bundle(size_t output_index, const Bundle& bundle) {
   };
   // The video comes from whichever output is first, so that no language holds it back.
   if (bundle.index == renditions_.front().rendition.get_next_index()) {
-    const std::vector<Bundle> videos = split_video(bundle);
+    const std::vector<Bundle> videos = split_video(bundle, video_renditions_.size());
+    // Until now a lower rendition has had the frames of the lowest one, so it starts as a copy of that.
+    while (video_renditions_.size() < videos.size())
+      add_video_rendition(renditions_[video_renditions_.back()].rendition);
     for (size_t index = 0; index < videos.size(); ++index)
       add_to_rendition(video_renditions_[index], videos[index]);
     if (const std::optional<MediaSpan> span = get_media_span(bundle); span && !first_time_)
@@ -238,20 +224,6 @@ void HlsStream::add_bundle(size_t output_index, const Bundle& bundle) {
     if (bundle.index == live_index_ && extend_backfill(bundle)) return;
   }
   for (const size_t index : output_renditions_[output_index]) add_to_rendition(index, bundle);
-}
-
-std::vector<Bundle> HlsStream::split_video(const Bundle& bundle) {
-  const auto videos = split_renditions(bundle.video, h264::split_frame);
-  // Until now a lower rendition has had the frames of the lowest one, so it starts as a copy of that.
-  while (video_renditions_.size() < videos.size())
-    add_video_rendition(renditions_[video_renditions_.back()].rendition);
-  std::vector<Bundle> bundles(video_renditions_.size(), bundle);
-  for (size_t index = 0; index < bundles.size() && !videos.empty(); ++index) {
-    BundleVideo& video = bundles[index].video = videos[std::min(index, videos.size() - 1)];
-    // A keyframe of its own would start a segment that the other renditions do not have.
-    if (!bundle.video.is_independent()) video.frames.front().unit.flags &= ~unit_flags::keyframe;
-  }
-  return bundles;
 }
 
 void HlsStream::add_video_rendition(Rendition rendition) {

@@ -70,13 +70,10 @@ class HlsStream {
   void handle_probe_message(const Bundle& bundle);
   void handle_probe_message(const WatchEnded&);
   void start_outputs();
-  Rendition make_rendition(std::unique_ptr<Packager> packager) const;
   void align_output_frame(size_t output_index, const Frame& frame);
   bool is_end_of_output(const Frame& frame) const;
   void handle_output_frame(size_t output_index, const Frame& frame);
   void add_bundle(size_t output_index, const Bundle& bundle);
-  /// Returns the bundle in each rendition that has been seen, best first, and starts the new ones.
-  std::vector<Bundle> split_video(const Bundle& bundle);
   void add_video_rendition(Rendition rendition);
   /// Starts again from an earlier bundle, and returns true, if the segments up to `live_bundle` are too few.
   bool extend_backfill(const Bundle& live_bundle);

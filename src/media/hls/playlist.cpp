@@ -133,12 +133,12 @@ std::string describe_alternative(const NamedRendition& named, const std::string&
 
 }  // namespace
 
-std::string write_multivariant_playlist(ChannelId incarnation, const std::string& source_language,
+std::string write_multivariant_playlist(std::string_view uri_prefix, const std::string& source_language,
                                         const std::vector<NamedRendition>& renditions) {
   std::string text = "#EXTM3U\n#EXT-X-VERSION:6\n";
   const auto output = std::back_inserter(text);
   const auto get_uri = [&](const NamedRendition& named) {
-    return fmt::format("{}/{}/playlist.m3u8", to_integer(incarnation), encode_url_component(named.name));
+    return fmt::format("{}{}/playlist.m3u8", uri_prefix, encode_url_component(named.name));
   };
   const auto get_format = [](const NamedRendition& named) -> const PackagedPart& {
     return named.rendition.get_segments().back().parts[0].content;

@@ -19,8 +19,9 @@ struct NamedRendition {
   std::string_view get_extension() const { return kind == Kind::captions ? "vtt" : "m4s"; }
 };
 
-/// Every rendition but a lower video must have a segment. `source_language` may be empty.
-std::string write_multivariant_playlist(ChannelId incarnation, const std::string& source_language,
+/// Every rendition but a lower video must have a segment. `source_language` may be empty. `uri_prefix`
+/// precedes the names of the renditions.
+std::string write_multivariant_playlist(std::string_view uri_prefix, const std::string& source_language,
                                         const std::vector<NamedRendition>& renditions);
 /// Returns the EXT-X-DATERANGE tags that mark the parts of all `renditions`.
 std::string write_date_ranges(std::span<const NamedRendition> renditions);

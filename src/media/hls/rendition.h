@@ -62,6 +62,10 @@ class Rendition {
   /// Allows gaps of a further `duration` to be filled; beyond that, a gap restarts the timeline. The owner
   /// passes the real time that has elapsed, so that a source may pause for as long as it likes.
   void extend_gap_budget(Duration duration);
+  /// Frees the segments with a lower number, except the last one.
+  void remove_segments_before(uint64_t number) {
+    while (segments_.size() > 1 && segments_.front().number < number) segments_.pop_front();
+  }
 
   const std::deque<Segment>& get_segments() const { return segments_; }
   /// A live playlist lists a complete segment only together with the first part of the next. After a playlist

@@ -24,7 +24,7 @@ struct ListQuery {
   bool operator==(const ListQuery&) const = default;
 };
 
-enum class ResourceKind : uint8_t { show, channel, pipeline };
+enum class ResourceKind : uint8_t { show, channel, pipeline, recording };
 /// `patch` applies a JSON merge patch.
 enum class ResourceMethod : uint8_t { get, list, put, patch, remove };
 

@@ -61,6 +61,8 @@ struct NodeEntry {
   std::vector<std::string> base_urls;
   /// Mergers: random and nonzero for each process.
   uint64_t boot_id = 0;
+  /// Edges: the recordings and pushes that it can run at one time.
+  uint32_t max_export_count = 0;
 
   bool operator==(const NodeEntry&) const = default;
 };

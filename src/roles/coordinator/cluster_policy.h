@@ -8,6 +8,16 @@
 
 namespace tracksplit {
 
+/// What shows may record and push.
+struct ExportPolicy {
+  /// The names of the configured stores.
+  std::vector<std::string> stores;
+  /// The least retention of a recorded broadcast, and so the longest outage of a store that leaves no gap.
+  Duration max_backlog = 120s;
+  /// "host" or "host:port" of the RTMP servers; "*" allows any.
+  std::vector<std::string> push_hosts;
+};
+
 /// The part of the cluster configuration that the active coordinator applies.
 struct ClusterPolicy {
   std::vector<PipelineConfig> pipelines{make_synthetic_pipeline()};
@@ -22,6 +32,7 @@ struct ClusterPolicy {
   std::vector<std::string> ingest_urls;
   std::vector<std::string> playback_urls;
   Duration retention = 60s;
+  ExportPolicy exports;
   HeadroomPolicy headroom;
   /// What both pools together may reserve, if their processors share cores.
   std::optional<double> max_stage_cores;

@@ -69,6 +69,8 @@ struct EdgeOptions {
   /// The channels that the edge packages as HLS at one time, and its HTTP connections.
   uint32_t max_hls_stream_count = 256;
   uint32_t max_http_connection_count = 16'000;
+  /// The recordings and pushes that the coordinator may lease to it.
+  uint32_t max_export_count = 0;
   /// The time over which a draining edge sends its viewers elsewhere.
   Duration drain_duration = 2s;
 };

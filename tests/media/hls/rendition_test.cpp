@@ -507,7 +507,7 @@ TEST_F(RenditionTest, BandwidthOfASilentAndStillStartCoversTheLaterShow) {
   for (Bundle& bundle : bundles) bundle.audio.packets.clear();
   std::vector<NamedRendition> renditions;
   for (const Kind kind : {Kind::video, Kind::audio, Kind::video}) renditions.push_back(package_bundles(kind));
-  const std::string playlist = write_multivariant_playlist(ChannelId{1}, "en", renditions);
+  const std::string playlist = write_multivariant_playlist("1/", "en", renditions);
   // With stereo audio at 128 kbit/s: 0.1 bit per pixel for the best video, and 140 kbit/s for the lowest.
   EXPECT_THAT(playlist, testing::ContainsRegex(":BANDWIDTH=360...,.*:BANDWIDTH=321600,"));
 }
