@@ -52,6 +52,8 @@ void read_cluster(const ConfigTable& table, ClusterSpec& cluster) {
   table.read("tls", cluster.has_tls);
   table.read("zones", cluster.zones, 1, max_node_count);
   table.read("retention_s", cluster.retention, 1ms);
+  read_optional(table, "payload_copies", cluster.payload_copy_count, min_payload_copy_count,
+                max_payload_copy_count);
   read_optional(table, "processor_cores", cluster.processor_cores, 1, 1024);
   read_optional(table, "video_tracks_per_node", cluster.tracks_per_node.video, 1, 1'000'000);
   read_optional(table, "audio_tracks_per_node", cluster.tracks_per_node.audio, 1, 1'000'000);

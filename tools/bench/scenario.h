@@ -21,6 +21,7 @@ struct ClusterSpec {
   bool has_tls = false;
   uint32_t zones = 3;
   Duration retention = 60s;
+  std::optional<uint32_t> payload_copy_count;
   std::optional<uint32_t> processor_cores;
   PerSource<std::optional<uint32_t>> tracks_per_node;
   Duration edge_write_interval{};

@@ -187,6 +187,9 @@ struct VideoCostModel {
   bool operator==(const VideoCostModel&) const = default;
 };
 
+inline constexpr uint8_t min_payload_copy_count = 2;
+inline constexpr uint8_t max_payload_copy_count = 3;
+
 /// Only the reservation and the stage parameters change during an incarnation.
 struct ChannelConfig {
   static constexpr size_t base_field_count = 4;
@@ -216,6 +219,8 @@ struct ChannelConfig {
   uint64_t show_version = 0;
   /// The store in which the broadcast is recorded; empty if it is not.
   std::string recording_store;
+  /// Read it through count_payload_copies.
+  uint8_t payload_copy_count = max_payload_copy_count;
 
   bool operator==(const ChannelConfig&) const = default;
 };

@@ -35,6 +35,7 @@ struct Arguments {
   bool logs_frames = false;
   bool runs_only_disk_losses = false;
   std::optional<FaultProfile> profile;
+  std::optional<int> payload_copy_count;
   std::string scenario_path;
   uint32_t scale = 1;
   bool has_noise = false;
@@ -49,6 +50,18 @@ struct Job {
 };
 
 using SeedFunction = std::function<SeedResult()>;
+
+RunPlan create_plan(const Arguments& arguments, uint64_t seed) {
+  RunPlan plan = create_run_plan(seed, arguments.profile);
+  if (arguments.payload_copy_count) plan.cluster.policy.payload_copy_count = *arguments.payload_copy_count;
+  return plan;
+}
+
+bench::Scenario read_scenario(const Arguments& arguments) {
+  bench::Scenario scenario = read_simulated_scenario(arguments.scenario_path, arguments.scale);
+  if (arguments.payload_copy_count) scenario.cluster.payload_copy_count = *arguments.payload_copy_count;
+  return scenario;
+}
 
 SeedResult run_plan(const RunPlan& plan) {
   ClusterRun run(plan);
@@ -94,8 +107,7 @@ SeedResult read_result(const Job& job, int wait_status) {
 
 int run_seeds(const Arguments& arguments) {
   std::optional<bench::Scenario> scenario;
-  if (!arguments.scenario_path.empty())
-    scenario = read_simulated_scenario(arguments.scenario_path, arguments.scale);
+  if (!arguments.scenario_path.empty()) scenario = read_scenario(arguments);
   std::map<pid_t, Job> jobs;
   RunStatistics totals;
   std::map<std::string, uint64_t> failure_counts;
@@ -111,7 +123,7 @@ int run_seeds(const Arguments& arguments) {
           return summarize_report(
               run_simulated_scenario(*scenario, {seed, arguments.scale, arguments.has_noise}));
         }));
-      } else if (const RunPlan plan = create_run_plan(seed, arguments.profile);
+      } else if (const RunPlan plan = create_plan(arguments, seed);
                  !arguments.runs_only_disk_losses || plan.faults.exceeds_durability_promise) {
         jobs.insert(start_job({seed, describe_run_plan(plan)}, [&] { return run_plan(plan); }));
       }
@@ -157,9 +169,8 @@ int replay_scenario(const Arguments& arguments) {
   const auto start_log = [&](SimulatedTestbed& testbed) {
     log.emplace(testbed.get_simulation(), testbed.get_cluster(), arguments.logs_frames);
   };
-  const nlohmann::ordered_json report =
-      run_simulated_scenario(read_simulated_scenario(arguments.scenario_path, arguments.scale),
-                             {*arguments.replayed_seed, arguments.scale, arguments.has_noise, start_log});
+  const nlohmann::ordered_json report = run_simulated_scenario(
+      read_scenario(arguments), {*arguments.replayed_seed, arguments.scale, arguments.has_noise, start_log});
   if (!arguments.report_path.empty()) std::ofstream(arguments.report_path) << report.dump(2) << '\n';
   bench::print_report_summary(report, std::cout);
   return report["passed"] == true ? 0 : 1;
@@ -188,6 +199,8 @@ int main(int argument_count, char** argument_values) try {
          "--profile", [&](const std::string& name) { arguments.profile = profiles.at(name); },
          "Use this fault profile instead of the seed's own")
       ->check(CLI::IsMember(profiles));
+  app.add_option("--payload-copies", arguments.payload_copy_count, "Replaces cluster.payload_copies")
+      ->check(CLI::Range(int{tracksplit::min_payload_copy_count}, int{tracksplit::max_payload_copy_count}));
   auto* scenario = app.add_option("--scenario", arguments.scenario_path, "Simulate this benchmark scenario")
                        ->check(CLI::ExistingFile)
                        ->excludes("--profile");
@@ -206,7 +219,7 @@ int main(int argument_count, char** argument_values) try {
   CLI11_PARSE(app, argument_count, argument_values);
   if (!arguments.replayed_seed) return tracksplit::run_seeds(arguments);
   if (!arguments.scenario_path.empty()) return tracksplit::replay_scenario(arguments);
-  return tracksplit::replay_plan(tracksplit::create_run_plan(*arguments.replayed_seed, arguments.profile),
+  return tracksplit::replay_plan(tracksplit::create_plan(arguments, *arguments.replayed_seed),
                                  arguments.logs_frames);
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());

@@ -18,6 +18,7 @@ ChannelConfig make_broadcast_config(const ClusterState& state, ChannelRequest re
                          apply_operator_settings(get_requested_settings(request), inherited.settings));
 
   ChannelConfig config = expand_request(request, policy.pipelines, policy.retention);
+  config.payload_copy_count = policy.payload_copy_count;
   config.operator_settings = inherited.settings;
   // An ingest whose directory is behind does not apply `inherited`, and compares empty fields with these.
   config.defaults.playout_delay = inherited.settings.playout_delay;
