@@ -43,6 +43,8 @@ class Directory {
     std::function<ReportActivity()> measure_activity;
     /// Mergers: returns the highest id among their replicas. Polled at each registration.
     std::function<ChannelId()> get_highest_channel_id;
+    /// Mergers: returns the ids of their replicas. Polled at each registration.
+    std::function<std::vector<ChannelId>()> list_replica_ids;
   };
   /// Receives the live incarnation, whose entry is in the view by then, or the refusal.
   using OpenHandler = std::function<void(std::variant<ChannelId, Error>)>;

@@ -200,10 +200,16 @@ class DirectoryClient::Impl {
             : std::ranges::count_if(cache_.get_loaded_view().nodes, is_merger);
     const ViewHistory history =
         is_loaded_view_newer() ? ViewHistory(cache_.get_loaded_view()) : ViewHistory(view_);
-    send(RegisterNode{self_, get_known_version(), view_.is_initialized(), has_configs_, start_time_,
+    send(RegisterNode{self_,
+                      get_known_version(),
+                      view_.is_initialized(),
+                      has_configs_,
+                      start_time_,
+                      {},
                       cache_.get_loaded_view().version.number,
                       handlers_.get_highest_channel_id ? handlers_.get_highest_channel_id() : ChannelId::none,
-                      static_cast<uint32_t>(merger_count), history.get_branch_id()});
+                      static_cast<uint32_t>(merger_count),
+                      history.get_branch_id()});
   }
 
   bool is_loaded_view_newer() const {

@@ -21,6 +21,10 @@ struct DirectoryClientOptions {
   /// Must replace the stored cache atomically and durably before it returns. It is called when the node first
   /// joins a cluster, when the set of mergers or their addresses change, and when a merger stores its view.
   std::function<void(const Bytes&)> store_cache;
+  /// Mergers: the concatenation of what an earlier process has passed to `store_copies`, or a prefix of it.
+  Bytes copies;
+  /// Mergers: appends `content` to the stored copies, or atomically replaces them. It need not wait.
+  std::function<void(const Bytes& content, bool is_replacement)> store_copies;
   /// An operator has asked this node to drain.
   std::function<void()> on_drain_request;
   /// This node was declared lost, which is final. It may be called more than once.

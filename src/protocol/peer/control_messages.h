@@ -7,13 +7,50 @@
 
 namespace tracksplit {
 
-/// Identifies one committed state of the directory.
-struct ViewVersion {
-  /// Random and nonzero; zero for a node that has never joined a cluster.
-  uint64_t cluster_id = 0;
+/// Identifies one commit to the metadata store, even if the store is rolled back later.
+struct CommitId {
+  /// Random for each election of a coordinator; zero in formats 1 to 4.
+  uint64_t tenure_id = 0;
+  /// Unix microseconds, raised above every number that the coordinator has seen. Zero is no commit.
   uint64_t number = 0;
 
+  bool operator==(const CommitId&) const = default;
+};
+
+/// Identifies one committed state of the directory.
+struct ViewVersion {
+  static constexpr size_t base_field_count = 2;
+  /// Zero for a node that has never joined a cluster.
+  uint64_t cluster_id = 0;
+  uint64_t number = 0;
+  uint64_t tenure_id = 0;
+  /// The latest commit that has changed an IntentRecord.
+  CommitId intent_commit{};
+
+  CommitId get_commit() const { return {tenure_id, number}; }
   bool operator==(const ViewVersion&) const = default;
+};
+
+struct ChannelIdRange {
+  ChannelId first = ChannelId::none;
+  ChannelId end = ChannelId::none;
+
+  bool contains(ChannelId id) const { return id >= first && id < end; }
+  bool operator==(const ChannelIdRange&) const = default;
+};
+
+/// What a merger keeps on its disk for the coordinators; see copy_messages.h.
+struct CopyInventory {
+  struct Channel {
+    ChannelId id = ChannelId::none;
+    /// ChannelEntry::revision of the copy; empty if the merger has only the log.
+    std::optional<uint64_t> revision;
+  };
+
+  /// CopyUpdate::commit and key_id of the latest complete update.
+  CommitId commit;
+  std::string key_id;
+  std::vector<Channel> channels;
 };
 
 /// A node's first message on its link to each coordinator. Later, it ends the session on that link: the
@@ -48,6 +85,8 @@ struct RegisterNode {
   bool has_configs = false;
   /// On the node's own clock. It distinguishes a restart from a reconnect.
   Duration start_time{};
+  /// Mergers only.
+  CopyInventory copies;
   /// Mergers: the version number of the directory that an earlier process has stored, or zero.
   uint64_t stored_view_number = 0;
   /// Mergers: the highest id among their replicas.
@@ -88,6 +127,8 @@ struct DirectoryUpdate {
   std::string signature;
   /// The peer protocol version that every node speaks. It never decreases.
   uint16_t cluster_version = 0;
+  /// The ids below `next_channel_id` that a rolled-back store may have issued. Their absence proves nothing.
+  std::vector<ChannelIdRange> unknown_ids;
 };
 
 /// A DirectoryUpdate without channel configurations, encoded once for all of its recipients.

@@ -209,6 +209,8 @@ struct ChannelEntry {
   std::vector<GenerationEntry> generations;
   /// The end of the latest lost range that an event has announced.
   std::optional<SourceTime> announced_loss_end;
+  /// Unix microseconds of the latest `channel priority`, so that the later of two copies wins.
+  uint64_t priority_timestamp = 0;
 
   /// The first term of the latest generation. Ingests accept no progress of a lower term.
   Term get_generation_term() const { return generations.empty() ? Term{} : generations.back().term; }
@@ -246,6 +248,8 @@ enum class BlockKind : uint8_t {
   edit_epoch,
   /// The last version of a branch that the directory includes; see ViewHistory.
   branch_end,
+  /// What `channel create` has set for a name; see operator_settings.h.
+  settings,
 };
 
 /// A channel that an operator has stopped, or the id of a token or key that an operator has revoked.
@@ -253,6 +257,8 @@ struct AccessBlock {
   static constexpr size_t base_field_count = 2;
   BlockKind kind = BlockKind::channel;
   std::string name;
+  /// Only for BlockKind::settings. It is no part of the order.
+  std::string value{};
 
   bool operator==(const AccessBlock&) const = default;
   bool operator<(const AccessBlock& other) const {

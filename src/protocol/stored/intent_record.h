@@ -15,8 +15,10 @@ struct IntentRecord {
   uint64_t timestamp = 0;
   /// Empty for a tombstone, which keeps an older copy from bringing the value back.
   std::optional<std::string> value;
-  /// Of the other fields. Only coordinators can check it.
+  /// Of the fields above. Only coordinators can check it.
   std::string signature;
+  /// CommitId::number of the commit that has written it to this store. It is not signed.
+  uint64_t commit_number = 0;
 
   bool operator==(const IntentRecord&) const = default;
 };
