@@ -102,6 +102,8 @@ class Publisher::Impl {
   }
 
   void handle_frame(const Frame& frame) {
+    // This frame may have made a hedge the current connection, which gets no unit before its acceptance.
+    if (!connection_.is_accepted()) is_streaming_ = false;
     dispatch_frame<PublishAck, PublishAccepted, PublishWaiting, AwaitedIncarnation, PublishDelayed,
                    PublishTerm, PublishReplayRequest, ChannelSuspension, PublishRetention>(
         frame, [this](const auto& message) { handle_message(message); });
@@ -116,8 +118,6 @@ class Publisher::Impl {
   void handle_message(const PublishTerm& message) { settled_.term = std::max(settled_.term, message.term); }
 
   void handle_message(const PublishReplayRequest& request) {
-    // This frame may have made a hedge the current connection.
-    if (!connection_.is_accepted()) is_streaming_ = false;
     for (StampedUnit& stamped : ring_.list_units(request))
       connection_.send(PublishReplayUnit{std::move(stamped.unit)});
     connection_.send(ring_.get_summary());

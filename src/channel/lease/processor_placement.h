@@ -15,11 +15,13 @@ enum class ProcessorHealth : uint8_t { disconnected, silent, suspected, responsi
 
 /// What one merger knows about a processor.
 struct ProcessorView {
-  /// For the code that performs effects. The next three members are copies of its state.
+  /// For the code that performs effects. The next four members are copies of its state.
   Link* link = nullptr;
   ProcessorHealth health = ProcessorHealth::disconnected;
   size_t queued_size = 0;
   Duration jitter{};
+  /// False while the processor reports this merger as silent.
+  bool receives_input = true;
   /// Empty until the processor has reported on the current connection.
   std::optional<ProcessorLoad> load;
   /// The leases offered, and those that have started to move away, since `load` was reported.

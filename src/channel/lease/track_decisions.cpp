@@ -26,8 +26,9 @@ void Track::handle_message(NodeId processor, WorkResult message, Instant now) {
     return;
   }
   // The link's state is copied only at the next tick.
-  ProcessorHealth& health = lease->get_processor().health;
-  if (health == ProcessorHealth::suspected) health = ProcessorHealth::responsive;
+  ProcessorView& view = lease->get_processor();
+  if (view.health == ProcessorHealth::suspected && view.receives_input)
+    view.health = ProcessorHealth::responsive;
   const bool lacks_keyframe = is_renderer() && lease->get_epoch().term == context_.last_epoch.term &&
                               message.position == lease->get_first_position() &&
                               (message.flags & unit_flags::keyframe) == 0;
@@ -161,6 +162,8 @@ bool Track::is_at_cutover(Instant now) const {
   if (state_ == TrackState::hedging) {
     return is_renderer() && watermark == candidate_->get_first_position() && !is_holder_on_time(now);
   }
+  // A processor that hears nothing still returns the results of its earlier input, for its stage's latency.
+  if (!candidate_->get_processor().is_responsive()) return false;
   if (has_sentences()) return watermark == candidate_->get_first_position();
   return !is_renderer() || watermark == candidate_->get_first_position() ||
          buffers_.get_units().video[watermark].unit.has_flag(unit_flags::keyframe);

@@ -56,6 +56,9 @@ class MergeState {
   /// Applies the entry at get_next_index() and appends what it releases to `releases`.
   void apply_record(const Record& record, std::vector<Release>& releases);
 
+  /// See OutputMerger::request_references.
+  void request_references(BundleIndex bundle) { outputs_.request_references(bundle); }
+
   LogIndex get_next_index() const { return next_index_; }
   const ChannelConfig& get_config() const { return config_; }
   const InputState& get_input() const { return input_; }

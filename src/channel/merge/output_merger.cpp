@@ -113,6 +113,8 @@ void OutputMerger::release_bundles(const TrackBuffers& buffers, std::vector<Rele
       if (progress_.outputs[output_index].next_bundle == fastest_bundle_) {
         VideoRelease video = build_video(buffers, fastest_bundle_++);
         if (video.video.frames.empty()) video.held_picture = build_held_picture(buffers, video.bundle);
+        if (video.bundle == referencing_bundle_ && !video.is_join_point)
+          video.references = list_decoded_frames(buffers, get_bundle_start(video.bundle).video);
         describe_arrival(buffers, video);
         take_due_losses(video);
         if (video.is_join_point) progress_.last_join_bundle = video.bundle;
@@ -203,11 +205,18 @@ BundleVideo OutputMerger::build_held_picture(const TrackBuffers& buffers, Bundle
       packet.timestamp - buffers.get_units().video[start.video - 1].unit.timestamp < held_picture_interval)
     return {};
 
-  BundleVideo picture;
-  std::vector<OutputUnit>& frames = picture.frames;
-  for (Position position = start.video;
-       frames.empty() || !frames.back().unit.has_flag(unit_flags::keyframe);) {
-    if (position == buffers.get_first_frame() || frames.size() >= max_held_frame_count) return {};
+  BundleVideo picture = list_decoded_frames(buffers, start.video);
+  size_t size = 0;
+  for (const OutputUnit& frame : picture.frames) size += frame.unit.payload.size();
+  const bool is_too_large = picture.frames.size() > max_held_frame_count || size > max_held_picture_size;
+  return is_too_large ? BundleVideo{} : std::move(picture);
+}
+
+BundleVideo OutputMerger::list_decoded_frames(const TrackBuffers& buffers, Position end) const {
+  BundleVideo video;
+  std::vector<OutputUnit>& frames = video.frames;
+  for (Position position = end; frames.empty() || !frames.back().unit.has_flag(unit_flags::keyframe);) {
+    if (position <= buffers.get_first_frame()) return {};
     // The references before a log's first frame have no output of their own.
     if (buffers.get_units().video[--position].unit.has_flag(unit_flags::decode_only)) return {};
     if (is_private_frame(config_, frames.emplace_back(buffers.get_output(video_track, position)))) return {};
@@ -215,12 +224,8 @@ BundleVideo OutputMerger::build_held_picture(const TrackBuffers& buffers, Bundle
     frames.insert(frames.end(), references.rbegin(), references.rend());
   }
   std::ranges::reverse(frames);
-  size_t size = 0;
-  for (OutputUnit& frame : frames) {
-    frame.unit.flags |= unit_flags::decode_only;
-    size += frame.unit.payload.size();
-  }
-  return size <= max_held_picture_size ? std::move(picture) : BundleVideo{};
+  for (OutputUnit& frame : frames) frame.unit.flags |= unit_flags::decode_only;
+  return video;
 }
 
 AudioRelease OutputMerger::build_audio(const TrackBuffers& buffers, size_t output_index) {

@@ -23,6 +23,8 @@ struct VideoRelease {
   SourceTime last_packet_timestamp;
   /// See VideoPart.
   std::vector<LostRange> losses;
+  /// See OutputMerger::request_references.
+  BundleVideo references;
 };
 
 struct AudioRelease {
@@ -87,6 +89,8 @@ class OutputMerger {
   void add_losses(const std::vector<LostRange>& ranges) {
     progress_.pending_losses.insert(progress_.pending_losses.end(), ranges.begin(), ranges.end());
   }
+  /// The release of `bundle` will have the earlier frames that a decoder needs in order to start there.
+  void request_references(BundleIndex bundle) { referencing_bundle_ = bundle; }
   void release_bundles(const TrackBuffers& buffers, std::vector<Release>& releases);
 
  private:
@@ -98,6 +102,8 @@ class OutputMerger {
   void describe_arrival(const TrackBuffers& buffers, VideoRelease& release) const;
   /// Returns no frames unless `bundle`, which has no video, is due to repeat a public picture.
   BundleVideo build_held_picture(const TrackBuffers& buffers, BundleIndex bundle) const;
+  /// Returns the output from its last keyframe up to `end` as decode-only, unless a frame is gone or private.
+  BundleVideo list_decoded_frames(const TrackBuffers& buffers, Position end) const;
   AudioRelease build_audio(const TrackBuffers& buffers, size_t output_index);
 
   const ChannelConfig& config_;
@@ -107,6 +113,7 @@ class OutputMerger {
   BundleIndex fastest_bundle_ = 0;
   /// The bundle after the end of the stream, which holds no unit and carries the remaining captions.
   std::optional<BundleIndex> final_bundle_;
+  std::optional<BundleIndex> referencing_bundle_;
   /// Of the InputState. A log without it has no held pictures.
   bool keeps_references_ = false;
 };

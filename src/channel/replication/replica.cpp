@@ -77,6 +77,7 @@ void Replica::send_append_reply(NodeId peer, AppendReply reply) {
 }
 
 void Replica::handle_message(NodeId peer, Append message) {
+  member_generation_ = std::max(member_generation_, get_generation_number(message.term));
   if (get_generation_number(message.term) > get_generation_number(get_term())) observe_term(message.term);
   if (message.term < get_term() || (is_recovering() && !recovery_->has_adopted_term()))
     return send_append_reply(peer, {.round = message.round, .status = AppendStatus::not_ready});
@@ -245,6 +246,7 @@ bool Replica::should_grant_pre_vote(NodeId peer, const VoteRequest& request) con
 }
 
 void Replica::handle_message(NodeId peer, const VoteRequest& message) {
+  member_generation_ = std::max(member_generation_, get_generation_number(message.term));
   // A later generation may need the restart rule first.
   if (get_generation_number(message.term) > get_generation_number(get_term())) return;
   if (is_recovering()) return;

@@ -146,6 +146,9 @@ class Replica {
   std::map<NodeId, RecoveryQuery> unanswered_queries_;
   /// The numbers of the generations of which this process has forgotten nothing.
   std::set<uint32_t> trusted_generations_;
+  /// The latest generation of which a member has sent an append or asked for a vote. A retiring replica can
+  /// be one of its voters, although a failure or a rollback has left it without the generation's record.
+  uint32_t member_generation_ = 0;
   /// Of the last generation that follow_generations has seen.
   Term followed_generation_term_{};
   /// The recovery leader and the round of a SealAnswer that waits for its link or for a sync.

@@ -8,7 +8,7 @@ bool Replica::is_detached() const {
   const uint32_t generation = get_generation_number(get_term());
   return log_.get_generation() < generation && is_recovering() &&
          (get_generation_number(followed_generation_term_) < generation ||
-          !contains_node(placement_.replicas, environment_.self));
+          (!contains_node(placement_.replicas, environment_.self) && member_generation_ < generation));
 }
 
 void Replica::set_placement(Placement placement) {
@@ -76,7 +76,8 @@ SealAnswer Replica::make_seal_answer(uint32_t round) const {
           .membership = log_.get_membership(),
           // Only the recovery leader itself can adopt the entries before a damaged one.
           .has_head = log_.has_head() && (is_taking_over() || !log_.is_head_damaged()),
-          .has_stream_end = log_.has_stream_end()};
+          .has_stream_end = log_.has_stream_end(),
+          .is_synced = log_.is_state_synced()};
 }
 
 void Replica::send_seal_answers() {
@@ -98,6 +99,7 @@ void Replica::handle_message(NodeId peer, const Seal& message) {
   observe_term(message.term);
   if (message.term < get_term()) return environment_.send(peer, make_seal_answer(0));
   unanswered_seal_ = {peer, message.round};
+  if (message.round != 0 && !log_.is_state_synced()) environment_.send(peer, make_seal_answer(message.round));
   send_seal_answers();
 }
 

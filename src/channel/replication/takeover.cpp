@@ -76,7 +76,7 @@ void Takeover::handle_answer(NodeId peer, const SealAnswer& answer) {
     answers_[peer] = answer;
     phase_.emplace<Sealing>();
   } else if (answer.round == round_) {
-    confirming->confirmed_nodes.insert(peer);
+    (answer.is_synced ? confirming->confirmed_nodes : confirming->unsynced_nodes).insert(peer);
   }
   for (const NodeId node : list_holders()) {
     if (!asked_nodes_.contains(node)) send_seal(node);
@@ -176,6 +176,12 @@ void Takeover::advance_phase() {
     if (is_lossless([&](NodeId node) { return confirming->confirmed_nodes.contains(node); }))
       return start_fetch(true);
     if (!has_elapsed(confirming->start_time, environment_.timing.get_seal_timeout())) return;
+    // One slow disk may forget its seal, like one that is rolled back: the restart rule restores it.
+    for (const NodeId slow_node : confirming->unsynced_nodes) {
+      if (is_lossless(
+              [&](NodeId node) { return node == slow_node || confirming->confirmed_nodes.contains(node); }))
+        return start_fetch(true);
+    }
     if (may_cut()) return start_fetch(false);
     // Slow disks can still confirm, so only a further answer is a reason to start again.
     if (confirming->nodes.size() == answers_.size()) return;

@@ -46,6 +46,8 @@ class Takeover {
   struct Confirming {
     std::set<NodeId> nodes;
     std::set<NodeId> confirmed_nodes;
+    /// These have confirmed before their seal was synced.
+    std::set<NodeId> unsynced_nodes;
     Instant start_time;
   };
   struct Fetching {

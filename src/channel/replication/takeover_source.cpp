@@ -45,12 +45,15 @@ bool Takeover::is_proven_uncommitted(const GenerationEntry& generation) const {
       last_terms[node] = answer->second.last_entry.term;
   }
   if (last_terms.size() == generation.voters.size()) return true;
-  // An absent voter may have led, but it has committed nothing if a majority has no entry of its term.
+  // An absent voter may have led, but it has committed nothing unless a quorum has an entry of its term.
   const Term first_absent_term =
       last_terms.contains(generation.get_recovery_leader()) ? generation.term + 1 : generation.term;
-  return environment_.is_quorum(make_membership(generation), [&](NodeId node) {
-    return last_terms.contains(node) && last_terms.at(node) < first_absent_term;
-  });
+  const auto may_have_entry = [&](NodeId node) {
+    return !last_terms.contains(node) || last_terms.at(node) >= first_absent_term;
+  };
+  // A voter is a quorum by itself once the other of two is lost.
+  const Membership membership = make_membership(generation);
+  return !is_quorum(membership, may_have_entry) && !environment_.is_quorum(membership, may_have_entry);
 }
 
 void Takeover::record_comparison(NodeId source, EntryId entry, EntryId match, Term next_term) {

@@ -144,6 +144,8 @@ struct SealAnswer {
   /// The channel's state can be rebuilt from this log.
   bool has_head = false;
   bool has_stream_end = false;
+  /// Otherwise a power loss could erase `term`, and an answer to a confirmation is repeated after the sync.
+  bool is_synced = false;
 };
 
 /// Asks any replica for the entries that end with `last_entry`, which is committed.

@@ -75,6 +75,14 @@ void BundleCache::set_delays(Duration playout_delay, const std::vector<Duration>
   backlog_end_ = backlog_end;
 }
 
+void BundleCache::set_references(const BundleVideo& video) {
+  if (!entries_.empty()) return;
+  // Its last frame would otherwise mark it as a held picture.
+  BundleVideo shown = video;
+  if (!shown.frames.empty()) shown.frames.back().unit.flags &= ~unit_flags::decode_only;
+  split_video(references_.emplace(), {.body = {encode_to_bytes(shown)}});
+}
+
 bool BundleCache::add_video(const EncodedVideoPart& part, const BundleArrival& arrival, Instant now) {
   if (part.index < get_video_end()) return false;
   if (part.index > get_video_end()) {
@@ -225,13 +233,16 @@ Bundle BundleCache::edit_bundle(size_t output_index, BundleIndex index, Renditio
       edit.video == BundleEdit::Video::with_references
           ? find_keyframe(rendition == all_renditions ? best_rendition : rendition, {first_index_, index + 1})
           : index;
-  for (BundleIndex next = keyframe.value_or(index); next <= index; ++next) {
-    if (next < index && get_entry(next).has_held_picture) continue;
-    for (OutputUnit& frame : decode<BundleVideo>(get_entry(next).get_video(rendition)).frames) {
-      if (next < index) frame.unit.flags |= unit_flags::decode_only;
+  const auto add_frames = [&](const Entry& entry, bool is_reference) {
+    if (is_reference && entry.has_held_picture) return;
+    for (OutputUnit& frame : decode<BundleVideo>(entry.get_video(rendition)).frames) {
+      if (is_reference) frame.unit.flags |= unit_flags::decode_only;
       bundle.video.frames.push_back(std::move(frame));
     }
-  }
+  };
+  if (!keyframe && references_) add_frames(*references_, true);
+  for (BundleIndex next = keyframe.value_or(references_ ? first_index_ : index); next <= index; ++next)
+    add_frames(get_entry(next), next < index);
   return bundle;
 }
 
@@ -264,7 +275,12 @@ TrackTimestamps BundleCache::find_last_timestamps(size_t output_index, BundleInd
   return result;
 }
 
+bool BundleCache::has_keyframe(BundleIndex index) const {
+  return references_ || find_keyframe(best_rendition, {first_index_, index + 1});
+}
+
 bool BundleCache::has_references(BundleIndex index) const {
+  if (references_) return true;
   for (BundleIndex end = index + 1; end > first_index_; --end) {
     if (const Entry& entry = get_entry(end - 1); entry.is_join_point || entry.keyframes[best_rendition])
       return true;

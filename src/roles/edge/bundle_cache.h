@@ -87,6 +87,8 @@ class BundleCache {
   /// The source has announced due bundles that have not arrived yet.
   bool is_awaiting_backlog() const { return get_video_end() < backlog_end_; }
 
+  /// See VideoReferences. It has no effect after the first part. Such a cache must evict nothing.
+  void set_references(const BundleVideo& video);
   /// These return false for a duplicate, and throw ProtocolError for a part that skips an index.
   bool add_video(const EncodedVideoPart& part, const BundleArrival& arrival, Instant now);
   bool add_audio(const EncodedAudioPart& part);
@@ -125,7 +127,9 @@ class BundleCache {
   TrackTimestamps find_last_timestamps(size_t output_index, BundleIndex end) const;
   /// Returns the last bundle in `range` at which the rendition can start. Audio alone can start at any.
   std::optional<BundleIndex> find_keyframe(RenditionIndex rendition, BundleRange range) const;
-  /// The cache has a keyframe or a join point at or before the cached `index`.
+  /// Edits of the cached `index` can have the frames since a keyframe.
+  bool has_keyframe(BundleIndex index) const;
+  /// The same, or the cache has a join point at or before it.
   bool has_references(BundleIndex index) const;
   /// Of the last frame.
   RenditionIndex get_lowest_rendition() const { return lowest_rendition_; }
@@ -156,6 +160,8 @@ class BundleCache {
   /// As of the last eviction: the end of the bundles that all outputs have released, and their size.
   BundleIndex released_end_;
   size_t released_byte_count_ = 0;
+  /// Precedes `entries_`, and has only video.
+  std::optional<Entry> references_;
   std::deque<Entry> entries_;
   std::vector<Output> outputs_;
   ReleaseSchedule schedule_{first_index_};

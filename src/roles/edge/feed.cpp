@@ -132,6 +132,11 @@ void Feed::handle_message(const EncodedAudioPart& part) {
   if (cache_->add_audio(part)) handle_progress();
 }
 
+void Feed::handle_message(const VideoReferences& references) {
+  if (!cache_ || !includes_references_) throw ProtocolError("received VideoReferences without a request");
+  cache_->set_references(references.video);
+}
+
 void Feed::handle_divergence(BundleIndex index) {
   has_diverged_ = true;
   fail_readers(

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "adapters/status/duration_histogram.h"
+#include "protocol/peer/reference_messages.h"
 #include "roles/edge/fragment_cache.h"
 #include "roles/edge/generations.h"
 #include "roles/edge/splice.h"
@@ -63,6 +64,7 @@ class Feed {
   /// `arrival` is that of the part, on this node's clock. Without it, the delays count from now.
   void handle_message(const EncodedVideoPart& part, std::optional<BundleArrival> arrival = {});
   void handle_message(const EncodedAudioPart& part);
+  void handle_message(const VideoReferences& references);
   void handle_message(const OutputSuspension& suspension);
   void handle_message(const OutputEnded& ended);
   /// Readers detach when they see the error.

@@ -138,7 +138,7 @@ bool FeedPool::handle_frame(Link& link, const Frame& frame) {
     }
   };
   return dispatch_frame<EncodedAudioPart, EncodedVideoPart, SubscribeAccepted, OutputSuspension, OutputEnded,
-                        CloseStream>(frame, handle_message) ||
+                        VideoReferences, CloseStream>(frame, handle_message) ||
          leaders_.handle_frame(link, frame);
 }
 

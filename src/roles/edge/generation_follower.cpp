@@ -7,8 +7,8 @@ namespace {
 
 /// Two generations that share no record of their cut still have nearly the same units at each index.
 constexpr BundleIndex max_index_difference = 64;
-/// About max_caption_lag, for a cut without a bound.
-constexpr BundleIndex max_splice_bundle_count = 1024;
+/// For a cut without a bound: exceeds the bundles of a replay.
+constexpr BundleIndex max_splice_bundle_count = 4096;
 
 bool has_media_timestamp(const TrackTimestamps& timestamps) { return timestamps.frame || timestamps.packet; }
 
@@ -26,11 +26,15 @@ void resume_splice(ViewerPosition& position, const Generations& generations) {
   const BundleIndex first_bundle = generations.get_first_bundle(position.get_generation());
   if (cut == nullptr) return;
   const std::optional<SourceTime> bound = cut->released_bound;
-  const bool is_near_cut = bound ? std::max(timestamps.frame, timestamps.packet) <= *bound + max_caption_lag
-                                 : position.get_next_bundle() < first_bundle + max_splice_bundle_count;
-  if (!is_near_cut || !has_media_timestamp(timestamps)) return;
+  const auto may_precede_cut = [&](std::optional<SourceTime> time) {
+    return time && (!bound || time <= bound);
+  };
+  if (std::ranges::none_of(std::array{timestamps.frame, timestamps.packet, timestamps.caption},
+                           may_precede_cut))
+    return;
   // A frame after the bound can only have come from this generation.
-  const bool has_references = bound && timestamps.frame > bound;
+  const bool has_references =
+      bound ? timestamps.frame > bound : position.get_next_bundle() >= first_bundle + max_splice_bundle_count;
   position.get_encoder().start_splice(Splice(
       timestamps, has_references ? Splice::Decoder::has_references : Splice::Decoder::needs_references));
 }

@@ -7,6 +7,7 @@ namespace {
 
 /// Bounds the search for the first unit of a track that the output may lack.
 constexpr BundleIndex max_search_distance = 64;
+constexpr Duration max_caption_lag_step = 1s;
 
 /// Returns the timestamp that increases from each bundle to the next, unless it has only captions.
 std::optional<SourceTime> find_bundle_time(const BundleCache::Entry& entry, const BundleAudio& audio) {
@@ -26,7 +27,7 @@ size_t count_repeated_units(const std::vector<OutputUnit>& units, std::optional<
 }  // namespace
 
 Splice::Splice(const TrackTimestamps& last_timestamps, Decoder decoder)
-    : limits_(last_timestamps), decoder_(decoder) {}
+    : limits_(last_timestamps), lag_end_(last_timestamps.caption), decoder_(decoder) {}
 
 BundleEdit Splice::add_bundle(const BundleCache& cache, size_t output_index, BundleIndex index) {
   const BundleCache::Entry& entry = cache.get_entry(index);
@@ -38,9 +39,16 @@ BundleEdit Splice::add_bundle(const BundleCache& cache, size_t output_index, Bun
   if (const std::optional<SourceTime> time = find_bundle_time(entry, audio)) {
     if (*time - max_skew > limits_.frame) limits_.frame.reset();
     if (*time - max_skew > limits_.packet) limits_.packet.reset();
-    if (*time - max_caption_lag > limits_.caption) limits_.caption.reset();
+    advance_caption_lag(*time);
   }
   return edit;
+}
+
+// Captions also lag across a suspension or a jump of the timestamps, in which no time passes for their stage.
+void Splice::advance_caption_lag(SourceTime bundle_time) {
+  if (!limits_.caption || bundle_time <= lag_end_) return;
+  caption_lag_ += std::min(bundle_time - *std::exchange(lag_end_, bundle_time), max_caption_lag_step);
+  if (caption_lag_ > max_caption_lag) limits_.caption.reset();
 }
 
 bool Splice::skip_bundle(const BundleCache& cache, size_t output_index, BundleIndex index) {
@@ -92,8 +100,7 @@ BundleEdit::Video Splice::edit_video(const BundleCache& cache, BundleIndex index
     return BundleEdit::Video::removed;
   }
   const bool is_decodable = !needs_references() || entry.keyframes.all();
-  if (!is_decodable && !cache.find_keyframe(best_rendition, {cache.get_first_index(), index + 1}))
-    return BundleEdit::Video::lost;
+  if (!is_decodable && !cache.has_keyframe(index)) return BundleEdit::Video::lost;
   decoder_ = Decoder::has_references;
   limits_.frame.reset();
   return is_decodable ? BundleEdit::Video::unchanged : BundleEdit::Video::with_references;

@@ -30,9 +30,13 @@ class Splice {
 
  private:
   BundleEdit::Video edit_video(const BundleCache& cache, BundleIndex index);
+  void advance_caption_lag(SourceTime bundle_time);
 
   /// Each is cleared once its track has passed it.
   TrackTimestamps limits_;
+  /// The output's duration from the caption's limit to `lag_end_`, without the time that it has skipped.
+  Duration caption_lag_{};
+  std::optional<SourceTime> lag_end_;
   Decoder decoder_;
 };
 

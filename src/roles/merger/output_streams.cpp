@@ -1,5 +1,7 @@
 #include "roles/merger/output_streams.h"
 
+#include "protocol/peer/reference_messages.h"
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -97,7 +99,7 @@ void OutputStreams::open(Link& link, const Subscribe& request) {
        .next_audio = std::vector(log_.get_config().outputs.size(), first_bundle),
        .is_start_optional = !request.first_bundle,
        .awaits_history = awaits_history,
-       .dependent_bundle = request.first_bundle});
+       .dependent_bundle = request.starts_at_join_point ? request.first_bundle : std::nullopt});
   Subscription& subscription = subscriptions_.back();
   if (request.next_bundles.size() == subscription.next_audio.size() &&
       std::ranges::min(request.next_bundles) == request.first_bundle) {
@@ -175,6 +177,7 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
                                               &audio->audio});
   } else if (const auto* video = std::get_if<VideoRelease>(&release)) {
     if (!advance_cursor(video->bundle, subscription.next_video)) return;
+    if (!video->references.frames.empty()) link.send(VideoReferences{subscription.stream, video->references});
     std::optional<SentArrival> arrival;
     if (max_viewer_delay_ > 0us) arrival = arrivals_.describe_arrival(*video);
     link.send(VideoPartOf<const BundleVideo*>{
@@ -225,8 +228,11 @@ bool OutputStreams::start_replay(Subscription& subscription, LogIndex commit_ind
     std::ranges::fill(subscription.next_audio, subscription.next_video);
     return start_replay(subscription, commit_index);
   }
-  if (subscription.replay != nullptr) accept(subscription);
-  return subscription.replay != nullptr;
+  if (subscription.replay == nullptr) return false;
+  if (subscription.dependent_bundle)
+    subscription.replay->get_state().request_references(subscription.next_video);
+  accept(subscription);
+  return true;
 }
 
 bool OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) {

@@ -79,7 +79,8 @@ void ProcessorPool::refresh_links() {
     processor->queued_size = processor->link->get_queued_size();
     processor->jitter = processor->link->get_jitter();
     if (!processor->is_up()) continue;
-    const bool is_suspected = processor->link->is_suspected() || !processor->link->is_up_both_ways();
+    processor->receives_input = processor->link->is_up_both_ways();
+    const bool is_suspected = processor->link->is_suspected() || !processor->receives_input;
     processor->health = is_suspected ? ProcessorHealth::suspected : ProcessorHealth::responsive;
   }
 }

@@ -112,6 +112,9 @@ void ScriptedChannel::change_processor(const std::string& action, NodeId node, D
     deliver_answers(processor);
   } else if (action == "avoid") {
     processor.view->entry.is_avoided = true;
+  } else if (action == "block_input") {
+    processor.view->health = suspected;
+    processor.view->receives_input = false;
   } else if (action == "break") {
     processor.has_broken_stage = true;
   } else if (action == "fail") {

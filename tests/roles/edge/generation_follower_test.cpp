@@ -344,6 +344,16 @@ TEST_P(TakeoverViewerTest, SpliceIsResumedAtAnotherEdge) {
   EXPECT_EQ(playback.frames, list_sequences(48, playback.packets.back() + 1));
 }
 
+TEST_P(TakeoverViewerTest, SpliceOfALaggingTrackIsResumedLongAfterTheCut) {
+  stall_at(50);
+  take_over(second_generation, 40, 1000);
+  ViewerOptions options = make_resumption(second_generation, 45);
+  options.last_timestamps = {get_scripted_time(900), get_scripted_time(47)};
+  const Playback& playback = start_playback(options);
+  simulation.run_for(1s);
+  EXPECT_EQ(playback.packets.at(0), 48);
+}
+
 TEST_P(TakeoverViewerTest, ViewerThatLeftBeforeItsFirstFrameOfAGenerationGetsTheReferences) {
   stall_at(50);
   take_over(second_generation, 44, 70);

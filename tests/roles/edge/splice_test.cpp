@@ -92,7 +92,10 @@ std::vector<SpliceCase> list_cases() {
        "F3000 A3000 C20",
        {"K3040 A3040 C0", "F9000 A9000 C20 C40"},
        {"K3040 A3040", "F9000 A9000 C40!"}},
-      {"NoCaptionFollows", "F0 C0", {"K40", "F30000", "F30040"}, {"=", "=", "=!"}},
+      {"CaptionsThatLagAcrossAJump",
+       "F40 A40 C20",
+       {"K80 A80", "K9000000 A9000000", "F9000040 A9000040 C0 C20 C40"},
+       {"=", "=", "F9000040 A9000040 C40!"}},
       {"OutputEndsInTheOverlap", "F500 A500", {"K0 A0", ""}, {"-", "-"}},
   };
 }
@@ -140,6 +143,16 @@ TEST_P(SpliceTest, ViewerGetsTheExpectedBundles) {
                       (output.is_finished() ? "!" : ""));
   }
   EXPECT_EQ(results, GetParam().expected);
+}
+
+TEST(Splice, FinishesIfNoCaptionFollows) {
+  SplicedOutput output({.frame = SourceTime(0s), .caption = SourceTime(0s)});
+  for (int time = 40; time <= 30'040; time += 40) {
+    ASSERT_FALSE(output.is_finished());
+    const Bundle bundle = parse_bundle(fmt::format("K{}", time));
+    ASSERT_EQ(output.add_bundle(bundle, true), bundle);
+  }
+  EXPECT_TRUE(output.is_finished());
 }
 
 /// Returns 4 s of one source, with the keyframes and the caption lag of one encoding.

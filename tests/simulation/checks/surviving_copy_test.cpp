@@ -142,6 +142,20 @@ TEST_F(SurvivingCopyTest, HistoryIsReadableAfterThreePausedMergersReturn) {
   expect_complete_log();
 }
 
+TEST_F(SurvivingCopyTest, ViewersGetTheirReferencesIfTheJoinPointBeforeACutHasExpired) {
+  plan.cluster.node_counts[Role::merger] = 5;
+  plan.cluster.policy.retention = 2s;
+  plan.workloads.front().source.keyframe_interval = 9s;
+  start_run();
+  run_for(3s);
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  erase_disks({replicas[1], replicas[2]});
+  restart_edges();
+  expect_live_viewer(1s);
+  EXPECT_EQ(get_workload().count_lossy_takeovers(), 1);
+  finish_run();
+}
+
 TEST_F(SurvivingCopyTest, SparesCopyAnEndedShowWithoutAQuorum) {
   plan.cluster.node_counts[Role::merger] = 5;
   start_run();
