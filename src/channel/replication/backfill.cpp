@@ -11,17 +11,20 @@ std::vector<NodeId> list_other_holders(const ReplicaEnvironment& environment, co
   return holders;
 }
 
-void Backfill::request_next_chunk(bool is_leader) {
+void Backfill::request_next_chunk(bool is_leader, bool blocks_election) {
   // After a takeover, these entries restore a quorum or end the viewers' gap, so no budget applies.
-  const bool is_critical = log_.lacks_entries_before_takeover() && (is_leader || !log_.has_head());
-  const bool is_urgent = is_leader || is_critical;
+  const bool is_critical =
+      blocks_election || (log_.lacks_entries_before_takeover() && (is_leader || !log_.has_head()));
+  // Until a new holder has the head, the channel would not survive the loss of its leader.
+  const bool is_head = log_.has_standbys() && !log_.has_head();
+  const bool is_urgent = is_leader || is_critical || is_head;
   const Instant now = environment_.now;
   if (now < next_request_time_ && environment_.is_up(holder_)) return;
   slot_ = nullptr;
   // One unsynced chunk per channel bounds what history adds to a commit of live entries.
   if (log_.has_unsynced_history()) return;
   WorkBudget& budget = environment_.work_budget;
-  if (std::exchange(fetch_, nullptr) != nullptr && budget.is_contended() && !is_critical) return;
+  if (std::exchange(fetch_, nullptr) != nullptr && budget.is_contended() && !is_critical && !is_head) return;
   if (environment_.is_copying_head() && !is_urgent) return;
   next_request_time_ = now + environment_.timing.get_fast_retry_delay();
 
@@ -50,18 +53,22 @@ void Backfill::request_next_chunk(bool is_leader) {
 
   if (const auto last = std::ranges::find(holders, holder_); last != holders.end())
     std::ranges::rotate(holders, last + 1);
+  std::ranges::stable_partition(holders, [this](NodeId node) { return !unlikely_holders_.contains(node); });
   // The coordinator lists former members until two voters hold the history.
-  const Transfer transfer =
-      placement_.retiring.empty() && !is_urgent ? Transfer::history : Transfer::needed_history;
+  const bool is_needed = is_urgent || log_.has_standbys() || !placement_.retiring.empty();
+  const Transfer transfer = is_head     ? Transfer::needed_head
+                            : is_needed ? Transfer::needed_history
+                                        : Transfer::history;
   for (const NodeId node : holders) {
     if (!environment_.is_up(node) || (is_absent(node) && now < next_absent_request_time_)) continue;
     slot_ = environment_.transfer_slots.acquire_slot(node, transfer);
     if (slot_ == nullptr) continue;
-    if (!is_critical) fetch_ = budget.try_fetch_chunk(transfer == Transfer::needed_history);
+    if (!is_critical) fetch_ = is_head ? budget.try_send_head() : budget.try_fetch_chunk(is_needed);
     if (!is_critical && fetch_ == nullptr) {
       slot_ = nullptr;
       return;
     }
+    if (is_head) environment_.extend_head_copy();
     holder_ = node;
     next_request_time_ = now + 2 * environment_.timing.get_stall_timeout();
     return environment_.send(node, HistoryRequest{log_.get_channel(), base, is_urgent});
@@ -84,7 +91,9 @@ void Backfill::handle_reply(NodeId peer, const HistoryReply& reply) {
   if (reply.last_entry != requested_entry_) return;
   if (reply.has_entry) {
     std::erase(absent_holders_, peer);
+    unlikely_holders_.erase(peer);
   } else {
+    if (log_.has_standbys()) unlikely_holders_.insert(peer);
     absent_holders_ = merge_nodes(std::move(absent_holders_), {peer});
     // `peer` may still fetch the entry, from a node that this one cannot reach.
     next_absent_request_time_ = now + environment_.timing.get_reply_timeout();

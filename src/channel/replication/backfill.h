@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "channel/replication/membership_change.h"
 #include "channel/replication/replica_environment.h"
 #include "channel/replication/replica_log.h"
@@ -18,7 +20,7 @@ class Backfill {
       : environment_(environment), log_(log), placement_(placement) {}
 
   /// Sends the next request if one is due. Call it while the log's history is missing.
-  void request_next_chunk(bool is_leader);
+  void request_next_chunk(bool is_leader, bool blocks_election);
   void handle_reply(NodeId peer, const HistoryReply& reply);
 
  private:
@@ -34,6 +36,8 @@ class Backfill {
   /// The log's base, and the peers that lack that entry.
   EntryId requested_entry_;
   std::vector<NodeId> absent_holders_;
+  /// The peers that lacked the last entry for which they were asked, as a standby always does.
+  std::set<NodeId> unlikely_holders_;
   bool is_second_round_ = false;
   /// How far each peer has expired its log. One that is low on space does so early.
   std::map<NodeId, LogIndex> expired_indexes_;

@@ -26,6 +26,7 @@ std::optional<AppendReply> Following::handle_append(Append message) {
                        .status = AppendStatus::mismatch,
                        .position = log_.find_possible_match(previous)};
   }
+  if (message.duty == ReplicaDuty::standby && last_index == log_.get_last_index()) log_.release_entries();
   is_reply_requested_ |=
       last_index == previous.index || round_ != message.round || last_index <= acknowledged_index_;
   is_catching_up_ = last_index < message.commit_index;

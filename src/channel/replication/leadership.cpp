@@ -31,7 +31,7 @@ Leadership::Leadership(ReplicaEnvironment& environment, ReplicaLog& log, const P
     : environment_(environment),
       log_(log),
       placement_(placement),
-      replicator_(environment, log),
+      replicator_(environment, log, placement),
       start_time_(environment.now) {
   log.append({log.get_state().term, make_term_start(environment.self, log.get_config())});
 }
@@ -45,7 +45,7 @@ size_t Leadership::count_complete_voters() const {
 std::vector<NodeId> Leadership::list_backfilling_voters() const {
   std::vector<NodeId> voters;
   std::ranges::copy_if(log_.get_membership().voters, std::back_inserter(voters), [&](NodeId node) {
-    return replicator_.is_caught_up(node) && !replicator_.is_complete(node);
+    return replicator_.is_caught_up(node) && replicator_.is_holder(node) && !replicator_.is_complete(node);
   });
   return voters;
 }
@@ -82,12 +82,13 @@ void Leadership::request_batched_commit() {
 void Leadership::flush() {
   if (environment_.now >= commit_deadline_) {
     commit_deadline_ = Instant::max();
-    // The leader does not wait for its own write, so that all three disks sync in parallel.
+    // The leader does not wait for its own write, so that all disks sync in parallel.
     replicator_.send_new_entries();
     log_.write_new_entries();
     last_write_time_ = environment_.now;
   }
   log_.advance_commit_index(compute_commit_index(log_.get_synced_index()));
+  replicator_.check_holders();
 }
 
 LogIndex Leadership::compute_commit_index(LogIndex own_synced_index) const {

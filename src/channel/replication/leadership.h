@@ -19,7 +19,7 @@ class Leadership {
 
   Replicator& get_replicator() { return replicator_; }
   const Replicator& get_replicator() const { return replicator_; }
-  /// The voters that are reachable, caught up, may vote and hold the history.
+  /// The voters that are reachable, caught up and may vote, and hold the history or need not.
   size_t count_complete_voters() const;
   /// The followers that are caught up, but still fetch history.
   std::vector<NodeId> list_backfilling_voters() const;
@@ -28,12 +28,16 @@ class Leadership {
 
   void request_commit() { commit_deadline_ = Instant::min(); }
   void request_batched_commit();
-  Instant get_commit_deadline() const { return commit_deadline_; }
+  /// The time of the next flush that is due without an event.
+  Instant get_commit_deadline() const {
+    return std::min(commit_deadline_, replicator_.get_holder_deadline());
+  }
   /// Sends and writes the new entries if their commit is due, and advances the commit index.
   void flush();
   /// A follower's reply causes a flush anyway, so this disk's sync matters only if it is the slower one.
   bool is_waiting_for_own_sync() const {
-    return compute_commit_index(log_.get_last_index()) != log_.get_commit_index();
+    return compute_commit_index(log_.get_last_index()) != log_.get_commit_index() ||
+           replicator_.has_late_holder();
   }
   /// Returns false if the leadership ends.
   [[nodiscard]] bool handle_tick();

@@ -73,6 +73,7 @@ void Replica::send_append_reply(NodeId peer, AppendReply reply) {
     reply.can_lead = reply.cut_off_mask == 0;
   }
   reply.is_complete = is_complete();
+  reply.has_head = log_.get_last_index() != LogIndex{} && log_.has_head();
   environment_.send(peer, reply);
 }
 
@@ -84,6 +85,8 @@ void Replica::handle_message(NodeId peer, Append message) {
   observe_term(message.term);
   TRACKSPLIT_CHECK(!is_leader());
   overdue_election_.reset();
+  refused_pre_vote_.reset();
+  duty_ = message.duty;
   Following* following = find_following(peer);
   if (following == nullptr) following = &state_.emplace<Following>(environment_, log_, peer);
   // This timeout detects a leader that has resigned. A failed leader is detected sooner, through its link.
@@ -127,7 +130,9 @@ void Replica::handle_link_up(NodeId peer) {
 }
 
 void Replica::handle_link_down(NodeId peer) {
-  if (find_following(peer) != nullptr) abandon_leader();
+  if (find_following(peer) == nullptr) return;
+  abandon_leader();
+  reconsider_pre_vote();
 }
 
 bool Replica::handle_suspicion_change(NodeId peer) {
@@ -161,16 +166,25 @@ void Replica::handle_tick() {
   }
 }
 
+void Replica::continue_backfill() {
+  if (is_leader() || is_taking_over()) duty_ = ReplicaDuty::holder;
+  // The entries that an election needs may be spread over several logs, of which none has a head.
+  const bool blocks_election =
+      log_.has_standbys() && !has_live_leader() && !is_recovering() && !log_.has_head() &&
+      (duty_ == ReplicaDuty::holder || get_leaderless_time() >= environment_.timing.get_reply_timeout());
+  if (!log_.get_state().is_history_missing || is_detached() ||
+      (duty_ != ReplicaDuty::holder && !blocks_election))
+    return backfill_.reset();
+  if (backfill_ == nullptr) backfill_ = std::make_unique<Backfill>(environment_, log_, placement_);
+  // On a slow link, is_copying_head() expires between two chunks of the head, and history would delay them.
+  const auto* following = std::get_if<Following>(&state_);
+  if (following == nullptr || !following->is_catching_up())
+    backfill_->request_next_chunk(is_leader(), blocks_election);
+}
+
 bool Replica::flush() {
   send_seal_answers();
-  if (log_.get_state().is_history_missing && !is_detached()) {
-    if (backfill_ == nullptr) backfill_ = std::make_unique<Backfill>(environment_, log_, placement_);
-    // On a slow link, is_copying_head() expires between two chunks of the head, and history would delay them.
-    const auto* following = std::get_if<Following>(&state_);
-    if (following == nullptr || !following->is_catching_up()) backfill_->request_next_chunk(is_leader());
-  } else {
-    backfill_.reset();
-  }
+  continue_backfill();
   if (auto* leadership = std::get_if<Leadership>(&state_)) {
     leadership->flush();
     return backfill_ != nullptr || leadership->is_waiting_for_own_sync();
@@ -185,6 +199,10 @@ bool Replica::flush() {
   if (auto* following = std::get_if<Following>(&state_)) {
     if (const auto reply = following->take_acknowledgement())
       send_append_reply(following->get_leader(), *reply);
+    if (following->is_leader_suspected() && !log_.has_head()) {
+      reconsider_pre_vote();
+      return true;
+    }
     // With unsynced entries the disk is slow, and an election after a false suspicion would stall the
     // channel.
     if (following->is_leader_suspected() && log_.get_synced_index() == log_.get_last_index() &&
@@ -231,8 +249,14 @@ void Replica::count_votes() {
   state_.emplace<Leadership>(environment_, log_, placement_);
 }
 
+// A standby cannot campaign, so it follows a suspected leader until another replica does.
+bool Replica::trusts_leader() const {
+  const auto* following = std::get_if<Following>(&state_);
+  return has_live_leader() && (following == nullptr || !following->is_leader_suspected() || log_.has_head());
+}
+
 bool Replica::should_grant_pre_vote(NodeId peer, const VoteRequest& request) const {
-  if (has_live_leader() || is_taking_over() || request.term <= get_term() || !log_.is_state_synced() ||
+  if (trusts_leader() || is_taking_over() || request.term <= get_term() || !log_.is_state_synced() ||
       !is_candidate_current(log_, environment_.self, request.last_entry))
     return false;
   // Two followers that campaign together would split the vote, so at first the lower-ranked one yields.
@@ -243,6 +267,26 @@ bool Replica::should_grant_pre_vote(NodeId peer, const VoteRequest& request) con
     return std::pair(!environment_.is_avoided(node), compute_candidate_rank(log_.get_channel(), node));
   };
   return !is_tie || get_rank(peer) > get_rank(environment_.self);
+}
+
+void Replica::reconsider_pre_vote() {
+  if (!refused_pre_vote_ || log_.has_head() || !log_.is_state_synced()) return;
+  const auto [peer, request] = *std::exchange(refused_pre_vote_, std::nullopt);
+  handle_message(peer, request);
+  refused_pre_vote_.reset();
+}
+
+// The voter's log is more current, so it has every committed entry that the merge may truncate.
+void Replica::merge_voter_entries(RecoveryEntries message) {
+  if (has_live_leader() || get_generation_number(message.term) != log_.get_generation()) return;
+  observe_term(message.term);
+  // A skip would leave this log without its head.
+  message.suffix.base_membership.reset();
+  const EntryId last_entry = log_.get_last_entry();
+  const uint64_t truncation_count = log_.get_truncation_count();
+  merge_fetched_entries(environment_, log_, std::move(message));
+  withdraw_trust_if_truncated(truncation_count);
+  if (log_.get_last_entry() != last_entry) abandon_leader();
 }
 
 void Replica::handle_message(NodeId peer, const VoteRequest& message) {
@@ -261,6 +305,11 @@ void Replica::handle_message(NodeId peer, const VoteRequest& message) {
       return environment_.send(peer, VoteReply{log_.get_channel(), message.term, true, true});
     }
     if (get_role() == ReplicaRole::pre_candidate) std::get<Campaign>(state_).repeat_request_once(peer);
+    refused_pre_vote_ = {peer, message};
+    // Neither replica could win: this one lacks the head, and the candidate the last entries.
+    if (!trusts_leader() && !log_.has_head() && message.last_entry < log_.get_last_entry() &&
+        message.last_entry >= log_.get_state().base.last_removed)
+      handle_message(peer, RecoveryFetch{.channel = log_.get_channel(), .position = message.last_entry});
   } else {
     const bool is_new_term = message.term > get_term();
     observe_term(message.term);
@@ -321,6 +370,8 @@ void Replica::handle_message(NodeId peer, const RecoveryFetch& message) {
 }
 
 void Replica::handle_message(NodeId peer, RecoveryEntries message) {
+  if (message.nonce == 0 && !is_taking_over() && !is_recovering())
+    return merge_voter_entries(std::move(message));
   // While a leader is known, only it may change the log, or an acknowledgement could become untrue.
   if (!is_taking_over() && (!is_recovering() || !recovery_->has_adopted_term() || has_live_leader())) return;
   observe_term(message.term);

@@ -39,6 +39,8 @@ class Replica {
   bool is_detached() const;
   /// This replica may vote, and has synced all retained history that still exists.
   bool is_complete() const { return !is_recovering() && !log_.is_history_pending(); }
+  /// What the latest leader has assigned.
+  ReplicaDuty get_duty() const { return duty_; }
   /// The entry at `index` is damaged, and a peer may still supply it. A takeover decides by itself
   /// whether to wait for the unreachable ones.
   bool awaits_repair(LogIndex index) const {
@@ -110,11 +112,17 @@ class Replica {
   void become_leaderless(Duration campaign_delay);
   void abandon_leader();
   void send_append_reply(NodeId peer, AppendReply reply);
+  void continue_backfill();
 
   bool can_campaign() const;
   void delay_campaign(Duration min_delay);
   void start_campaign(Campaign::Kind kind);
+  bool trusts_leader() const;
   bool should_grant_pre_vote(NodeId peer, const VoteRequest& request) const;
+  /// Grants the refused pre-vote of a replica that has suspected the leader before this one did.
+  void reconsider_pre_vote();
+  /// Merges the entries that a substitute without a head has sent instead of its vote.
+  void merge_voter_entries(RecoveryEntries message);
   Duration get_leaderless_time() const { return environment_.now - leader_loss_time_; }
 
   void adopt_recovered_term(std::optional<Term> term);
@@ -140,6 +148,9 @@ class Replica {
   std::unique_ptr<Recovery> recovery_;
   std::unique_ptr<Backfill> backfill_;
   std::unique_ptr<DamageRepair> damage_repair_;
+  ReplicaDuty duty_ = log_.has_standbys() ? ReplicaDuty::substitute : ReplicaDuty::holder;
+  /// The last one that was refused since the leader's last append.
+  std::optional<std::pair<NodeId, VoteRequest>> refused_pre_vote_;
   /// The candidate that learns of this replica's vote once the vote is synced.
   NodeId unsent_vote_ = NodeId::none;
   /// The queries that arrived before the link back to their sender was up.

@@ -63,6 +63,8 @@ struct ReplicaEnvironment {
   std::function<PeerState(NodeId)> get_peer_state;
   /// See NodeEntry::is_avoided. Such a node yields to another candidate.
   std::function<bool(NodeId)> is_avoided = [](NodeId) { return false; };
+  /// Of a peer's zone and machine, how many this node shares.
+  std::function<int(NodeId)> count_shared_domains = [](NodeId) { return 0; };
   /// Does not advance while the node is stalled, so that its own pause causes no timeout of a peer.
   Instant now;
   /// LinkPool::get_network_delay().
@@ -81,6 +83,8 @@ struct ReplicaEnvironment {
   std::mt19937_64 generate_random;
   /// The campaigns that began with a pre-vote; most are false alarms.
   uint64_t pre_vote_count = 0;
+  /// How often a standby began to get entries.
+  uint64_t substitution_count = 0;
 
   bool is_up(NodeId peer) const { return get_peer_state(peer).is_up; }
   bool is_responsive(NodeId peer) const {

@@ -5,11 +5,13 @@
 #include <memory>
 
 #include "base/core/parameter_change.h"
+#include "base/core/payload_copies.h"
 #include "base/core/reservation.h"
 #include "channel/replication/entry_cache.h"
 #include "channel/replication/log_outline.h"
 #include "channel/replication/log_store.h"
 #include "protocol/peer/replication_messages.h"
+#include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
 
@@ -36,7 +38,11 @@ class ReplicaLog {
   void update_config(const ChannelConfig& config) {
     adopt_reservation(config_, config);
     adopt_parameters(config_, config);
+    payload_copy_count_ = std::max(payload_copy_count_, count_payload_copies(config));
   }
+  size_t get_payload_copy_count() const { return payload_copy_count_; }
+  /// Only some voters are holders.
+  bool has_standbys() const { return payload_copy_count_ < replication_factor; }
   const ReplicaState& get_state() const { return state_; }
   LogIndex get_base_index() const { return outline_.get_base_index(); }
   LogIndex get_last_index() const { return cache_.get_end_index() - 1; }
@@ -99,6 +105,8 @@ class ReplicaLog {
   HistoryReply make_history_reply(EntryId last_entry, std::span<const LogEntry> entries, Instant now) const;
   /// Ignores a `reply` that does not end at the base.
   void add_history(const HistoryReply& reply, Instant now);
+  /// Deletes all entries, which must be committed. For elections, the log still ends with its last one.
+  void release_entries();
   /// Drops the fragments that end at or before `index`.
   void expire_fragments(LogIndex index);
   /// Retention has expired all entries up to the base.
@@ -179,6 +187,7 @@ class ReplicaLog {
 
   ChannelId channel_;
   ChannelConfig config_;
+  size_t payload_copy_count_ = count_payload_copies(config_);
   ReplicaState state_;
 
   EntryCache cache_;

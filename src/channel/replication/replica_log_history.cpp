@@ -34,6 +34,13 @@ void ReplicaLog::skip_to(LogBase base) {
   pending_writes_.push_back({written_index_, state_write_count_});
 }
 
+void ReplicaLog::release_entries() {
+  if (get_last_index() > get_base_index()) skip_to(outline_.make_base_at(get_last_index()));
+  if (fragments_.empty()) return;
+  commit_times_.clear();
+  expire_fragments(get_base_index());
+}
+
 bool ReplicaLog::lacks_entries_before_takeover() const {
   if (!is_history_pending() || get_generation_number(state_.base.last_removed.term) == get_generation())
     return false;

@@ -11,7 +11,10 @@ struct ReplicationTiming {
   /// How long an entry may wait for a commit that releases a bundle. It exceeds the interval of 30 frames/s.
   static constexpr Duration max_commit_delay = default_timing.heartbeat_interval * 7 / 10;
 
-  /// Of empty appends on an idle channel.
+  /// A standby gets entries once a holder is at least this much later than the usual commit.
+  static constexpr Duration min_holder_lateness = default_timing.get_min_jitter() / 2;
+
+  /// Of empty appends on an idle channel, and to a standby.
   constexpr Duration get_heartbeat_interval() const { return links.silence_timeout; }
   /// Of empty appends to a follower whose position is unknown.
   constexpr Duration get_probe_interval() const { return links.heartbeat_interval; }

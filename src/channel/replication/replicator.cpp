@@ -12,8 +12,8 @@ constexpr size_t max_queued_size = 32 * 1024 * 1024;
 
 }  // namespace
 
-Replicator::Replicator(ReplicaEnvironment& environment, ReplicaLog& log)
-    : environment_(environment), log_(log) {
+Replicator::Replicator(ReplicaEnvironment& environment, ReplicaLog& log, const Placement& placement)
+    : environment_(environment), log_(log), placement_(placement) {
   update_followers();
 }
 
@@ -22,8 +22,14 @@ void Replicator::update_followers() {
   std::erase_if(followers_, [&](const Follower& follower) { return !contains_node(members, follower.node); });
   for (const NodeId node : members) {
     if (node == environment_.self || find_follower(node) != nullptr) continue;
-    followers_.push_back({.node = node, .round = ++last_round_, .next_index = log_.get_last_index() + 1});
+    followers_.push_back({.node = node,
+                          .round = ++last_round_,
+                          .next_index = log_.get_last_index() + 1,
+                          .shared_domain_count = environment_.count_shared_domains(node),
+                          .healthy_time = environment_.now});
   }
+  sorted_version_.reset();
+  assign_duties();
 }
 
 const Replicator::Follower* Replicator::find_follower(NodeId node) const {
@@ -52,13 +58,17 @@ LogIndex Replicator::compute_two_disk_index(LogIndex own_synced_index) const {
 
 bool Replicator::is_caught_up(NodeId peer) const {
   const Follower* follower = find_follower(peer);
-  return follower != nullptr && follower->mode == Mode::streaming && follower->synced_index > LogIndex{} &&
-         follower->synced_index + max_streaming_lag >= log_.get_last_index() && environment_.is_up(peer);
+  if (follower == nullptr || follower->synced_index == LogIndex{} || !environment_.is_up(peer)) return false;
+  if (follower->mode == Mode::skipping) return follower->synced_index >= follower->awaited_index;
+  return follower->mode == Mode::streaming &&
+         follower->synced_index + max_streaming_lag >= log_.get_last_index();
 }
 
 bool Replicator::is_ready_to_lead(NodeId peer) const {
-  return is_caught_up(peer) && find_follower(peer)->can_lead && environment_.is_responsive(peer) &&
-         contains_node(log_.get_membership().voters, peer);
+  if (!is_caught_up(peer)) return false;
+  const Follower& follower = *find_follower(peer);
+  return follower.mode == Mode::streaming && follower.can_lead && follower.has_head &&
+         environment_.is_responsive(peer) && contains_node(log_.get_membership().voters, peer);
 }
 
 bool Replicator::can_take_leadership(NodeId peer) const {
@@ -68,12 +78,15 @@ bool Replicator::can_take_leadership(NodeId peer) const {
 bool Replicator::can_lead_after_queued_entries(NodeId peer) const {
   const Follower* follower = find_follower(peer);
   return follower != nullptr && follower->mode == Mode::streaming && follower->synced_index > LogIndex{} &&
-         follower->can_lead && follower->cut_off_mask == 0 && environment_.is_responsive(peer) &&
-         contains_node(log_.get_membership().voters, peer);
+         follower->can_lead && follower->has_head && follower->cut_off_mask == 0 &&
+         environment_.is_responsive(peer) && contains_node(log_.get_membership().voters, peer);
 }
 
 bool Replicator::is_complete(NodeId peer) const {
-  return is_caught_up(peer) && find_follower(peer)->is_complete;
+  if (!is_caught_up(peer)) return false;
+  const Follower& follower = *find_follower(peer);
+  return has_all_entries(follower) ||
+         (follower.duty != ReplicaDuty::holder && has_all_copies_ && follower.can_lead);
 }
 
 void Replicator::rewind_follower(Follower& follower, Mode mode, LogIndex next_index) {
@@ -82,7 +95,7 @@ void Replicator::rewind_follower(Follower& follower, Mode mode, LogIndex next_in
   follower.next_index = std::max(next_index, log_.get_base_index() + 1);
   follower.is_reading = false;
   follower.awaited_index = follower.last_chunk_index = LogIndex{};
-  if (mode == Mode::probing) follower.catch_up_slot = follower.head_chunk_time = nullptr;
+  if (mode != Mode::catching_up) follower.catch_up_slot = follower.head_chunk_time = nullptr;
 }
 
 void Replicator::restart_follower(NodeId peer) {
@@ -90,15 +103,23 @@ void Replicator::restart_follower(NodeId peer) {
   if (follower == nullptr) return;
   follower->synced_index = LogIndex{};
   follower->last_send_time = environment_.now - environment_.timing.get_probe_interval();
-  rewind_follower(*follower, Mode::probing, log_.get_last_index() + 1);
+  follower->can_lead = false;
+  rewind_follower(*follower, follower->mode == Mode::skipping ? Mode::skipping : Mode::probing,
+                  log_.get_last_index() + 1);
 }
 
 void Replicator::send_suffix(Follower& follower, LogSuffix suffix) {
   follower.next_index = suffix.previous.index + suffix.entries.count + 1;
   if (follower.catch_up_slot != nullptr) log_.allow_skip(suffix, find_skip_index());
+  if (follower.mode == Mode::skipping || may_skip_to_commit(follower))
+    log_.allow_skip(suffix, log_.get_commit_index());
+  // A standby must not take itself for a follower that catches up.
+  const LogIndex commit_index =
+      follower.mode == Mode::skipping ? suffix.previous.index : log_.get_commit_index();
+  const bool is_needed = follower.is_needed || follower.has_needed_copy;
   environment_.send(follower.node,
-                    Append{log_.get_channel(), log_.get_state().term, follower.round, log_.get_commit_index(),
-                           follower.is_needed, std::move(suffix), is_isolated_});
+                    Append{log_.get_channel(), log_.get_state().term, follower.round, commit_index, is_needed,
+                           std::move(suffix), is_isolated_, follower.duty});
   follower.last_send_time = environment_.now;
 }
 
@@ -106,6 +127,8 @@ void Replicator::send_new_entries() {
   for (Follower& follower : followers_) {
     if (follower.mode == Mode::streaming) stream_entries(follower);
   }
+  if (log_.has_standbys())
+    holder_timer_.record_write(log_.get_last_index(), environment_.now, environment_.network_delay);
 }
 
 void Replicator::stream_entries(Follower& follower) {
@@ -140,7 +163,8 @@ LogIndex Replicator::find_skip_index() const {
 
 void Replicator::continue_catch_up(Follower& follower) {
   if (follower.is_reading || follower.synced_index < follower.awaited_index) return;
-  follower.next_index = std::max(follower.next_index, log_.get_base_index() + 1);
+  const LogIndex skipped_index = may_skip_to_commit(follower) ? log_.get_commit_index() : LogIndex{};
+  follower.next_index = std::max({follower.next_index, log_.get_base_index() + 1, skipped_index + 1});
   if (log_.is_cached(follower.next_index) &&
       follower.next_index + max_streaming_lag > log_.get_last_index()) {
     follower.mode = Mode::streaming;
@@ -199,18 +223,29 @@ void Replicator::handle_tick() {
       std::exchange(is_isolated_, !environment_.is_quorum(log_.get_membership(), [&](NodeId node) {
         return node == environment_.self || environment_.is_responsive(node);
       }));
+  assign_duties();
   for (Follower& follower : followers_) {
     follower.is_needed = is_needed_for_commit(follower.node);
     check_sync_delay(follower);
+    // A standby that recovers needs a position as recent as its peers' answers before it votes.
+    const bool is_probed =
+        follower.mode == Mode::probing || (follower.mode == Mode::skipping && !follower.can_lead);
+    const Duration interval =
+        is_probed ? environment_.timing.get_probe_interval() : environment_.timing.get_heartbeat_interval();
+    const auto is_heartbeat_due = [&] {
+      return environment_.now - follower.last_send_time >= interval || is_isolated_ != was_isolated;
+    };
+    if (follower.mode == Mode::skipping) {
+      if (is_heartbeat_due()) send_skip(follower);
+      continue;
+    }
     if (follower.mode != Mode::streaming || !environment_.is_up(follower.node))
       environment_.effects.expects_reads = true;
     if (follower.mode == Mode::catching_up) {
       if (!environment_.is_up(follower.node)) rewind_follower(follower, Mode::probing, follower.next_index);
       if (follower.mode == Mode::catching_up) continue_catch_up(follower);
     }
-    const Duration interval = follower.mode == Mode::probing ? environment_.timing.get_probe_interval()
-                                                             : environment_.timing.get_heartbeat_interval();
-    if (environment_.now - follower.last_send_time >= interval || is_isolated_ != was_isolated) {
+    if (is_heartbeat_due()) {
       send_suffix(follower, log_.get_empty_suffix(std::max(follower.next_index, log_.get_base_index() + 1)));
     }
   }
@@ -222,6 +257,11 @@ void Replicator::handle_reply(NodeId peer, const AppendReply& reply) {
   follower->can_lead = reply.can_lead || reply.cut_off_mask != 0;
   follower->cut_off_mask = reply.cut_off_mask;
   follower->is_complete = reply.is_complete;
+  follower->has_head = reply.has_head;
+  if (follower->mode == Mode::skipping) {
+    follower->synced_index = reply.status == AppendStatus::synced ? reply.position.index : LogIndex{};
+    return;
+  }
   if (reply.status == AppendStatus::not_ready) {
     if (follower->mode != Mode::probing) rewind_follower(*follower, Mode::probing, follower->next_index);
     return;

@@ -15,6 +15,16 @@ struct LogSuffix {
   EncodedEntries entries;
 };
 
+/// What a follower does about the entries before those that its leader sends.
+enum class ReplicaDuty : uint8_t {
+  /// It fetches those that it lacks.
+  holder,
+  /// It keeps those that it has.
+  substitute,
+  /// Two holders have synced all entries up to `suffix.previous`, so it deletes them.
+  standby,
+};
+
 struct Append {
   static constexpr MessageType type = 500;
   ChannelId channel = ChannelId::none;
@@ -27,6 +37,7 @@ struct Append {
   LogSuffix suffix;
   /// The sender hears no quorum. If this arrives nevertheless, it may be able to send but not to receive.
   bool is_sender_isolated = false;
+  ReplicaDuty duty = ReplicaDuty::holder;
 };
 
 enum class AppendStatus : uint8_t {
@@ -43,7 +54,7 @@ using CutOffMask = uint16_t;
 
 struct AppendReply {
   static constexpr MessageType type = 501;
-  static constexpr size_t base_field_count = 7;
+  static constexpr size_t base_field_count = 8;
   ChannelId channel = ChannelId::none;
   Term term{};
   uint32_t round = 0;
@@ -52,6 +63,8 @@ struct AppendReply {
   EntryId position;
   /// The replica may vote, and has synced all retained history that still exists.
   bool is_complete = false;
+  /// The replica has entries, and the channel's state can be rebuilt from them.
+  bool has_head = false;
   /// Nonzero if nothing but this makes `can_lead` false.
   CutOffMask cut_off_mask = 0;
 };
@@ -109,6 +122,7 @@ struct RecoveryFetch {
   EntryId position;
 };
 
+/// Without a nonce, it answers a pre-vote.
 struct RecoveryEntries {
   static constexpr MessageType type = 508;
   ChannelId channel = ChannelId::none;

@@ -37,7 +37,10 @@ void HostedChannel::prefetch(const ChannelAccess& access, size_t depth) const {
 }
 
 bool HostedChannel::needs_repair() const {
-  if (!replica_.is_leader()) return !replica_.is_complete() || !replica_.has_live_leader();
+  if (!replica_.is_leader()) {
+    const bool is_holder = replica_.get_duty() == ReplicaDuty::holder;
+    return (is_holder ? !replica_.is_complete() : replica_.is_recovering()) || !replica_.has_live_leader();
+  }
   return replica_.get_leadership().count_complete_voters() < replication_factor ||
          replica_.get_settled_placement_version() == 0;
 }

@@ -50,6 +50,7 @@ class Merger::Impl {
                           .timing = {options.links},
                           .get_peer_state = [this](NodeId node) { return peers_.get_state(node); },
                           .is_avoided = [&directory](NodeId node) { return directory.is_node_avoided(node); },
+                          .count_shared_domains = [this](NodeId node) { return count_shared_domains(node); },
                           .generate_random = std::mt19937_64(boot_id_)}},
         lease_context_{runtime, {&video_pool_, &audio_pool_}, {options.links}, options.duplicates},
         channels_(replica_context_, lease_context_, directory,
@@ -101,34 +102,36 @@ class Merger::Impl {
         channels.push_back(describe_channel(channel, directory_, runtime_));
       }
     }
-    StatusDocument status{.name = name_,
-                          .role = Role::merger,
-                          .node_id = directory_.get_self_id(),
-                          .is_ready = directory_.find_node(directory_.get_self_id()) != nullptr &&
-                                      !replica_context_.environment.is_draining,
-                          .item_count = count_led_channels(),
-                          .counters = {{"fenced_result_count", counters.fenced_result_count},
-                                       {"fallback_count", counters.fallback_count},
-                                       {"failover_count", counters.failover_count},
-                                       {"stall_count", counters.stall_count},
-                                       {"hedge_count", counters.hedge_count},
-                                       {"cancelled_hedge_count", counters.cancelled_hedge_count},
-                                       {"duplicate_failover_count", counters.duplicate_failover_count},
-                                       {"planned_move_count", counters.planned_move_count},
-                                       {"pre_vote_count", replica_context_.environment.pre_vote_count},
-                                       {"leadership_count", leadership_count_}},
-                          .gauges = {{"replica_count", channels_.get_slots().size()},
-                                     {"recovering_replica_count", recovering_count},
-                                     {"archived_replica_count", replica_context_.archive.get_replica_count()},
-                                     {"fallback_track_count", fallback_track_count},
-                                     {"max_watermark_lag_us", max_lag.count()},
-                                     {"is_store_congested", store_.is_congested() ? 1 : 0},
-                                     {"is_store_low_on_space", store_.is_low_on_space() ? 1 : 0},
-                                     {"loop_utilization", runtime_.get_utilization()}},
-                          .histograms = {{"delay", histograms.delay.collect_metric()},
-                                         {"added_delay", histograms.added_delay.collect_metric()},
-                                         {"output_gap", histograms.gap.collect_metric()}},
-                          .details = {{"channels", std::move(channels)}}};
+    StatusDocument status{
+        .name = name_,
+        .role = Role::merger,
+        .node_id = directory_.get_self_id(),
+        .is_ready = directory_.find_node(directory_.get_self_id()) != nullptr &&
+                    !replica_context_.environment.is_draining,
+        .item_count = count_led_channels(),
+        .counters = {{"fenced_result_count", counters.fenced_result_count},
+                     {"fallback_count", counters.fallback_count},
+                     {"failover_count", counters.failover_count},
+                     {"stall_count", counters.stall_count},
+                     {"hedge_count", counters.hedge_count},
+                     {"cancelled_hedge_count", counters.cancelled_hedge_count},
+                     {"duplicate_failover_count", counters.duplicate_failover_count},
+                     {"planned_move_count", counters.planned_move_count},
+                     {"pre_vote_count", replica_context_.environment.pre_vote_count},
+                     {"substitution_count", replica_context_.environment.substitution_count},
+                     {"leadership_count", leadership_count_}},
+        .gauges = {{"replica_count", channels_.get_slots().size()},
+                   {"recovering_replica_count", recovering_count},
+                   {"archived_replica_count", replica_context_.archive.get_replica_count()},
+                   {"fallback_track_count", fallback_track_count},
+                   {"max_watermark_lag_us", max_lag.count()},
+                   {"is_store_congested", store_.is_congested() ? 1 : 0},
+                   {"is_store_low_on_space", store_.is_low_on_space() ? 1 : 0},
+                   {"loop_utilization", runtime_.get_utilization()}},
+        .histograms = {{"delay", histograms.delay.collect_metric()},
+                       {"added_delay", histograms.added_delay.collect_metric()},
+                       {"output_gap", histograms.gap.collect_metric()}},
+        .details = {{"channels", std::move(channels)}}};
     add_late_frames(status, lease_context_.late_frames, directory_);
     if (get_store_metrics_) {
       const StoreMetrics metrics = get_store_metrics_();
@@ -153,6 +156,14 @@ class Merger::Impl {
     if (on_drained_ && drain_policy_->may_leave(describe_drain(channels_, directory_), runtime_.now())) {
       std::exchange(on_drained_, nullptr)();
     }
+  }
+
+  int count_shared_domains(NodeId node) const {
+    const NodeEntry* self = directory_.find_node(directory_.get_self_id());
+    const NodeEntry* peer = directory_.find_node(node);
+    if (self == nullptr || peer == nullptr) return 0;
+    return (peer->zone == self->zone ? 1 : 0) +
+           (!self->machine.empty() && peer->machine == self->machine ? 1 : 0);
   }
 
   ChannelId get_highest_channel_id() const {

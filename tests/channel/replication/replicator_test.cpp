@@ -34,7 +34,7 @@ class ReplicatorTest : public testing::Test {
           StoredReplica{.channel = ChannelId{index}, .state = {.base = {.membership = membership}}});
       log.append({Term{1}, TermStartRecord{}});
       while (log.get_last_index() < last_index) log.append({Term{1}, EndRecord{}});
-      Replicator& replicator = replicators.emplace_back(environment, log);
+      Replicator& replicator = replicators.emplace_back(environment, log, placement);
       replicator.handle_reply(current_voter, {.round = get_first_round(current_voter),
                                               .status = AppendStatus::synced,
                                               .position = {.index = last_index}});
@@ -56,6 +56,7 @@ class ReplicatorTest : public testing::Test {
                                  }};
   std::map<NodeId, SilentFollower> followers;
   std::deque<ReplicaLog> logs;
+  Placement placement;
   std::deque<Replicator> replicators;
 };
 

@@ -1,7 +1,7 @@
 #include "simulation/cluster/cluster_run.h"
 
 #include "adapters/stage/synthetic_work.h"
-#include "base/core/output_delay.h"
+#include "base/core/payload_copies.h"
 #include "bench/scenario.h"
 #include "protocol/peer/lease_messages.h"
 #include "simulation/cluster/scripted_faults.h"
@@ -211,19 +211,21 @@ void ClusterRun::record_lost_entries(const SimulatedNode& failed_node) {
 const SimulatedNode* ClusterRun::find_incomplete_replica(const ChannelWorkload& workload) {
   const ChannelId channel = workload.get_current_incarnation();
   const SimulatedNode* incomplete_node = nullptr;
-  bool has_complete_replica = false;
+  size_t complete_count = 0;
+  size_t copy_count = 0;
   for (const SimulatedNode* node : cluster_.list_nodes(Role::merger)) {
     if (node->process == nullptr || !node->process->directory) continue;
     const ChannelEntry* entry = node->process->directory->find_channel(channel);
     if (entry == nullptr || std::ranges::count(entry->replicas, node->data.id) == 0) continue;
+    if (entry->config) copy_count = count_payload_copies(*entry->config);
     const auto replica = node->data.disk.replicas.find(channel);
     if (replica != node->data.disk.replicas.end() && replica->second.get_first_index() == LogIndex{1}) {
-      has_complete_replica |= !replica->second.entries.empty();
+      complete_count += replica->second.entries.empty() ? 0 : 1;
     } else {
       incomplete_node = node;
     }
   }
-  return has_complete_replica ? incomplete_node : nullptr;
+  return complete_count != 0 && complete_count < copy_count ? incomplete_node : nullptr;
 }
 
 void ClusterRun::check_history(const ChannelWorkload& workload) {
