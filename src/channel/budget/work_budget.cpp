@@ -88,6 +88,12 @@ bool WorkBudget::try_acknowledge_head(ChannelId channel) {
   return true;
 }
 
+bool WorkBudget::try_restore_holder() {
+  if (now_ < next_restore_time_ || get_start_interval(OptionalWork::move) > 0us) return false;
+  next_restore_time_ = now_ + max_fetch_time;
+  return true;
+}
+
 std::shared_ptr<Instant> WorkBudget::try_send_head() {
   std::erase_if(sent_heads_, [](const auto& head) { return head.expired(); });
   // A head that waits for a slow follower takes no bandwidth.

@@ -61,6 +61,9 @@ class WorkBudget {
   /// Returns null if this node may not start to send the head of a further log. Hold the pointer until the
   /// follower has caught up, and set it to the time of each chunk.
   std::shared_ptr<Instant> try_send_head();
+  /// Lets one returned follower at a time become a holder again, unless live units wait or the network was
+  /// congested in the last seconds.
+  bool try_restore_holder();
   /// Heads and history share one limit on bytes. A head that has started ignores it, and so delays the rest.
   bool has_copy_bandwidth() const { return copy_limiter_.has_capacity(); }
   void record_copied_bytes(size_t size) { copy_limiter_.record_sent_bytes(size); }
@@ -85,6 +88,7 @@ class WorkBudget {
   std::vector<std::weak_ptr<Instant>> sent_heads_;
   /// How many may be in progress. It grows by one with each round of fetches that delays nothing.
   float window_ = 1;
+  Instant next_restore_time_;
   Instant congestion_end_time_;
   Instant contention_end_time_;
   Instant needed_contention_end_time_;

@@ -45,7 +45,7 @@ size_t Leadership::count_complete_voters() const {
 std::vector<NodeId> Leadership::list_backfilling_voters() const {
   std::vector<NodeId> voters;
   std::ranges::copy_if(log_.get_membership().voters, std::back_inserter(voters), [&](NodeId node) {
-    return replicator_.is_caught_up(node) && replicator_.is_holder(node) && !replicator_.is_complete(node);
+    return replicator_.is_caught_up(node) && !replicator_.has_all_entries(node);
   });
   return voters;
 }

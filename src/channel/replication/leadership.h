@@ -21,7 +21,7 @@ class Leadership {
   const Replicator& get_replicator() const { return replicator_; }
   /// The voters that are reachable, caught up and may vote, and hold the history or need not.
   size_t count_complete_voters() const;
-  /// The followers that are caught up, but still fetch history.
+  /// The followers that are caught up, but lack history: they still fetch it, or are standbys.
   std::vector<NodeId> list_backfilling_voters() const;
   /// Returns none if several lag, because the leader itself is then the likely cause.
   NodeId find_lagging_voter() const;

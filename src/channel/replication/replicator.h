@@ -49,7 +49,7 @@ class Replicator {
   CutOffMask get_cut_off_mask(NodeId peer) const { return find_follower(peer)->cut_off_mask; }
   /// `peer` is caught up and may vote, and either it holds the history or enough holders do.
   bool is_complete(NodeId peer) const;
-  bool is_holder(NodeId peer) const { return find_follower(peer)->duty == ReplicaDuty::holder; }
+  bool has_all_entries(NodeId peer) const { return has_all_entries(*find_follower(peer)); }
 
  private:
   enum class Mode : uint8_t {
@@ -81,6 +81,8 @@ class Replicator {
     int shared_domain_count = 0;
     /// When it was last caught up and able to lead.
     Instant healthy_time;
+    /// It has failed, and another follower has become a holder in its place.
+    bool is_replaced = false;
     /// As of the last tick: no quorum is caught up without this follower.
     bool is_needed = true;
     bool is_reading = false;
@@ -117,6 +119,8 @@ class Replicator {
   // replicator_duties.cpp
   void sort_followers();
   void assign_duties();
+  /// Marks the failed followers as replaced, and ends that when this node can afford their catch-up.
+  void update_replacements();
   bool is_healthy(const Follower& follower) const;
   bool has_all_entries(const Follower& follower) const;
   /// Returns the last entry that the leader and all healthy holders have synced.

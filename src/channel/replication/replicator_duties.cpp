@@ -24,6 +24,24 @@ bool Replicator::has_all_entries(const Follower& follower) const {
   return follower.mode == Mode::streaming && follower.has_head && follower.is_complete;
 }
 
+// When a zone returns, every leader has followers that lack entries, and its own link is the fullest.
+void Replicator::update_replacements() {
+  const auto is_current_holder = [this](const Follower& follower) {
+    return follower.duty == ReplicaDuty::holder && follower.has_head && is_healthy(follower);
+  };
+  const bool has_holders = std::ranges::count_if(followers_, is_current_holder) + 1 >=
+                           static_cast<int64_t>(log_.get_payload_copy_count());
+  for (Follower& follower : followers_) {
+    if (is_caught_up(follower.node) && follower.can_lead) follower.healthy_time = environment_.now;
+    if (!is_healthy(follower)) {
+      follower.is_replaced |= has_holders && !is_caught_up(follower.node);
+    } else if (follower.is_replaced) {
+      const bool is_successor = !placement_.replicas.empty() && placement_.replicas.front() == follower.node;
+      follower.is_replaced = !is_successor && !environment_.work_budget.try_restore_holder();
+    }
+  }
+}
+
 void Replicator::assign_duties() {
   if (!log_.has_standbys()) {
     // A recording has raised the number of copies.
@@ -31,6 +49,7 @@ void Replicator::assign_duties() {
     return update_modes();
   }
   sort_followers();
+  update_replacements();
   const size_t copy_count = log_.get_payload_copy_count();
   const bool is_leaving =
       !placement_.replicas.empty() && !contains_node(placement_.replicas, environment_.self);
@@ -42,11 +61,16 @@ void Replicator::assign_duties() {
     });
   };
   size_t complete_count = log_.is_history_pending() ? 0 : 1;
-  for (size_t rank = 0; Follower & follower : followers_) {
+  boost::container::small_vector<Follower*, 4> candidates;
+  for (const bool is_replaced : {false, true}) {
+    for (Follower& follower : followers_) {
+      if (follower.is_replaced == is_replaced) candidates.push_back(&follower);
+    }
+  }
+  for (size_t rank = 0; rank < candidates.size(); ++rank) {
+    Follower& follower = *candidates[rank];
     const bool is_current = is_caught_up(follower.node);
-    if (is_current && follower.can_lead) follower.healthy_time = environment_.now;
-    // A preferred follower stays a holder while it is away, so that it keeps its history.
-    const bool is_holder = rank++ < holder_count || healthy_holders.size() < holder_count ||
+    const bool is_holder = rank < holder_count || healthy_holders.size() < holder_count ||
                            (is_voter(log_.get_membership(), follower.node) && !has_quorum()) ||
                            // A leader that is cut off may find no other successor.
                            (environment_.cut_off_mask & ~follower.cut_off_mask) != 0;
@@ -81,7 +105,7 @@ void Replicator::update_modes() {
   for (Follower& follower : followers_) {
     // A former holder continues until its successor has the history.
     const bool gets_entries = follower.duty == ReplicaDuty::holder || holder_timer_.is_late() ||
-                              (follower.has_head && !has_all_copies_);
+                              (follower.has_head && !has_all_copies_ && !follower.is_replaced);
     if (follower.duty != ReplicaDuty::holder)
       follower.duty = !gets_entries && has_all_copies_ ? ReplicaDuty::standby : ReplicaDuty::substitute;
     if (gets_entries == (follower.mode != Mode::skipping)) continue;
