@@ -6,6 +6,7 @@
 #include "base/core/check.h"
 #include "base/net/frame_splitter.h"
 #include "protocol/peer/activity_messages.h"
+#include "protocol/peer/channel_rank.h"
 #include "protocol/peer/control_messages.h"
 #include "protocol/peer/lease_messages.h"
 #include "protocol/peer/link_messages.h"
@@ -15,6 +16,7 @@
 #include "protocol/peer/stage_check_messages.h"
 #include "protocol/peer/stream_messages.h"
 #include "protocol/peer/takeover_messages.h"
+#include "protocol/peer/watch_messages.h"
 #include "protocol/stored/cluster_event.h"
 
 namespace tracksplit {
@@ -68,7 +70,7 @@ constexpr auto all_message_checks = message_checks<
     SwitchServer, ServerBusy, MergerLag, ReplayOffer, ReplayRequest, ReplayUnit, ReplayEnd, PublishReplayEnd,
     IngestSealed, ReplayFinished, LogBehind, UnitsLost, PublishTerm, PublishReplayRequest, PublishReplayUnit,
     CheckStage, CheckStageReply, ReportActivity, RepeatActivity, ReportUnreachable, EventQuery, EventPage,
-    LogEntry>;
+    WatchNames, WatchConfirmed, FetchName, NameEntries, ViewBuckets, MergerChannels, LogEntry>;
 
 /// Returns the frames of `stream`, encoded again, and the text of the error that ended it.
 std::string split_stream(const Bytes& stream, size_t read_size) {

@@ -21,7 +21,7 @@ std::optional<Error> check_awaited_broadcast(const View& view, const ChannelRequ
   if (awaited == ChannelId::none) return std::nullopt;
   const ChannelEntry* entry = view.find_channel(awaited);
   if (entry != nullptr) return entry->name == request.name ? check_operator_end(*entry) : std::nullopt;
-  if (!view.is_channel_removed(awaited)) return std::nullopt;
+  if (!view.is_incarnation_removed(request.name, awaited)) return std::nullopt;
   // Nothing shows any more how the broadcast ended, so the backup may only publish under current settings.
   const ChannelEntry* latest = view.find_channel_by_name(request.name);
   if (latest != nullptr &&

@@ -17,6 +17,9 @@ inline bool is_new_broadcast(const OpenChannel& message) {
 
 inline bool is_processor(Role role) { return role == Role::video_processor || role == Role::audio_processor; }
 
+/// The role gets only the entries of the names that it watches.
+inline bool watches_names(Role role) { return role == Role::ingest || role == Role::edge; }
+
 /// Returns a random value whose zero, which means "none", is excluded.
 inline uint64_t generate_nonzero_random(Runtime& runtime) { return runtime.generate_random() | 1; }
 

@@ -37,6 +37,9 @@ class CoordinatorSession {
 
   /// The coordinator of the session has not missed a heartbeat.
   bool is_responsive() const { return current_ != nullptr && !current_->link->is_suspected(); }
+  Duration get_round_trip_time() const {
+    return current_ != nullptr ? current_->link->get_round_trip_time() : 0us;
+  }
   /// Like is_responsive, but it tests the link without waiting for a heartbeat.
   bool probe_coordinator();
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <set>
 
 #include "base/core/token_verdict.h"
@@ -22,6 +23,9 @@ inline std::optional<std::string> find_token_refusal(const TokenVerdict& verdict
     return "the token has been revoked";
   return verdict.refusal;
 }
+
+/// See Directory::watch_name.
+using NameWatch = std::shared_ptr<const void>;
 
 /// A node's view of the cluster, and its connection to the coordinator. The view's version never decreases
 /// while the process runs, and the view stays usable while no coordinator is reachable.
@@ -56,7 +60,21 @@ class Directory {
   virtual NodeId get_self_id() const = 0;
 
   virtual const std::map<NodeId, NodeEntry>& get_nodes() const = 0;
+  /// Ingests and edges have only the entries of the names that they watch.
   virtual const std::map<ChannelId, ChannelEntry>& get_channels() const = 0;
+  /// Ingests and edges: keeps the entries of `name` in the view while the result exists, and for some seconds
+  /// more. Unless the name is known already, `on_lookup_end` runs once: when it is, or after a timeout.
+  virtual NameWatch watch_name(const std::string& /*name*/,
+                               const std::function<void()>& /*on_lookup_end*/) const {
+    return nullptr;
+  }
+  NameWatch hold_name(const std::string& name) const { return watch_name(name, nullptr); }
+  /// The entries of the watched `name`, if it has any, have arrived.
+  virtual bool is_name_known(const std::string& /*name*/) const { return true; }
+  /// True only if the view proves that the watched `name` has no incarnation `channel`, and will have none.
+  virtual bool is_incarnation_removed(const std::string& /*name*/, ChannelId channel) const {
+    return is_channel_removed(channel);
+  }
   /// Returns the latest incarnation of `name`, or null.
   virtual const ChannelEntry* find_channel_by_name(const std::string& name) const = 0;
   /// True only if the view proves that `channel` existed and that the coordinator has removed it.

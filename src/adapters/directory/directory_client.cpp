@@ -8,7 +8,9 @@
 #include "adapters/directory/control_link.h"
 #include "adapters/directory/coordinator_session.h"
 #include "adapters/directory/directory_view.h"
+#include "adapters/directory/name_watches.h"
 #include "adapters/directory/recent_activity.h"
+#include "adapters/directory/view_digest.h"
 #include "adapters/directory/view_history.h"
 #include "protocol/peer/export_messages.h"
 
@@ -80,9 +82,17 @@ class DirectoryClient::Impl {
     next_merger_index_ = runtime_.generate_random();
     session_.emplace(
         runtime_, hello_, options_.coordinator_addresses,
-        CoordinatorSession::Handlers{.on_start = [this] { send_registration(); },
+        CoordinatorSession::Handlers{.on_start =
+                                         [this] {
+                                           is_digest_outdated_ = false;
+                                           send_registration();
+                                         },
                                      .on_end = [this] { handle_session_end(); },
                                      .on_frame = [this](const Frame& frame) { handle_frame(frame); }});
+    if (watches_names(self_.role)) {
+      view_.ignore_snapshot_channels();
+      watches_.emplace(runtime_, view_, *session_, hello_, self_.role, handlers_.on_channel_change);
+    }
     if (!is_processor(self_.role)) fetch_view();
   }
 
@@ -94,13 +104,18 @@ class DirectoryClient::Impl {
   const DirectoryView& get_view() const { return view_; }
 
   bool is_channel_removed(ChannelId channel) const {
-    return !is_processor(self_.role) && view_.is_channel_removed(channel);
+    return self_.role == Role::merger && view_.is_channel_removed(channel);
   }
+
+  /// Null unless this is an ingest or an edge that has started.
+  NameWatches* get_watches() { return watches_ ? &*watches_ : nullptr; }
 
   void open_channel(OpenChannel message, OpenHandler on_open) {
     message.serial = ++last_open_serial_;
     const Duration timeout = is_new_broadcast(message) ? start_timeout : open_timeout;
-    const PendingOpen& open = opens_[last_open_serial_] = {std::move(message), timeout, std::move(on_open)};
+    NameWatch watch = watches_ ? watches_->watch_name(message.request.name, nullptr) : nullptr;
+    const PendingOpen& open =
+        opens_[last_open_serial_] = {std::move(message), timeout, std::move(on_open), std::move(watch)};
     if (is_registered_) send(open.message);
     open_deadlines_.emplace(runtime_.now() + timeout, last_open_serial_);
     open_timer_->start_at(open_deadlines_.begin()->first);
@@ -143,8 +158,15 @@ class DirectoryClient::Impl {
     const ViewVersion version = view_.get_version();
     if (version.cluster_id == request.min_version.cluster_id &&
         version.number >= request.min_version.number && view_.is_initialized()) {
-      send_snapshot(link, view_.make_snapshot());
+      send_snapshot(link,
+                    request.omits_channels ? view_.make_snapshot_without_channels() : view_.make_snapshot());
     }
+  }
+
+  void send_name_entries(Link& link, const FetchName& request) const {
+    if (!view_.is_initialized() || request.cluster_id != view_.get_version().cluster_id) return;
+    link.send(NameEntries{request.name, copy_name_entries(view_, request.name, request.needs_configs),
+                          view_.get_next_channel_id(), is_coordinator_responsive()});
   }
 
  private:
@@ -152,6 +174,7 @@ class DirectoryClient::Impl {
     OpenChannel message;
     Duration timeout{};
     OpenHandler on_open;
+    NameWatch watch;
   };
 
   /// A request for a merger's view, and the configurations that have arrived.
@@ -180,6 +203,8 @@ class DirectoryClient::Impl {
 
   void handle_session_end() {
     pending_configs_.clear();
+    pending_buckets_.reset();
+    if (watches_) watches_->handle_session_end();
     if (!std::exchange(is_registered_, false)) return;
     spdlog::info("lost the session with the active coordinator");
     // A failover ends before the nodes turn to the mergers.
@@ -200,16 +225,22 @@ class DirectoryClient::Impl {
             : std::ranges::count_if(cache_.get_loaded_view().nodes, is_merger);
     const ViewHistory history =
         is_loaded_view_newer() ? ViewHistory(cache_.get_loaded_view()) : ViewHistory(view_);
-    send(RegisterNode{self_,
-                      get_known_version(),
-                      view_.is_initialized(),
-                      has_configs_,
-                      start_time_,
-                      {},
-                      cache_.get_loaded_view().version.number,
-                      handlers_.get_highest_channel_id ? handlers_.get_highest_channel_id() : ChannelId::none,
-                      static_cast<uint32_t>(merger_count),
-                      history.get_branch_id()});
+    RegisterNode registration{
+        self_,
+        get_known_version(),
+        view_.is_initialized() && !watches_,
+        has_configs_,
+        start_time_,
+        {},
+        cache_.get_loaded_view().version.number,
+        handlers_.get_highest_channel_id ? handlers_.get_highest_channel_id() : ChannelId::none,
+        static_cast<uint32_t>(merger_count),
+        history.get_branch_id()};
+    if (!is_registered_ && !is_processor(self_.role)) {
+      registration.digest = {compute_node_digest(view_), compute_block_digest(view_)};
+      if (self_.role == Role::merger && has_configs_) registration.held_entries = view_.list_stamps();
+    }
+    send(registration);
   }
 
   bool is_loaded_view_newer() const {
@@ -248,14 +279,14 @@ class DirectoryClient::Impl {
     if (view_.is_initialized())
       min_version.number = config_sources_.is_needed(link.get_peer()) ? 0 : min_version.number + 1;
     fetches_.at(link.get_peer()).deadline = fetch_policy_.get_attempt_deadline(runtime_.now());
-    link.send(FetchView{min_version});
+    link.send(FetchView{min_version, watches_.has_value()});
   }
 
   void handle_frame(const Frame& frame) {
     if (on_export_frame_ && (frame.type == AssignExports::type || frame.type == FindRecordingReply::type))
       return on_export_frame_(frame);
     dispatch_frame<RedirectNode, ChannelConfigNotice, DirectoryUpdate, OpenChannelReply, FetchView, DrainNode,
-                   MovePublisher, CheckStage>(
+                   MovePublisher, CheckStage, ViewBuckets, NameEntries, WatchConfirmed>(
         frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
   }
 
@@ -296,8 +327,13 @@ class DirectoryClient::Impl {
     }
     if (update.version != view_.get_version()) config_sources_ = {};
     has_configs_ = false;
+    is_digest_outdated_ = true;
     apply_update(std::move(update));
-    if (config_sources_.record_answer(merger, view_, self_)) fetch_timer_->start_at(runtime_.now());
+    if (watches_) {
+      watches_->refresh_names();
+    } else if (config_sources_.record_answer(merger, view_, self_)) {
+      fetch_timer_->start_at(runtime_.now());
+    }
   }
 
   void handle_message(const RedirectNode& end) {
@@ -324,6 +360,16 @@ class DirectoryClient::Impl {
 
   void handle_message(ChannelConfigNotice notice) {
     pending_configs_[notice.channel] = std::move(notice.config);
+  }
+
+  void handle_message(ViewBuckets buckets) { pending_buckets_ = std::move(buckets); }
+
+  void handle_message(NameEntries answer) {
+    if (watches_) watches_->handle_message(std::move(answer));
+  }
+
+  void handle_message(const WatchConfirmed& message) {
+    if (watches_) watches_->handle_message(message);
   }
 
   void record_pause() {
@@ -360,9 +406,12 @@ class DirectoryClient::Impl {
           get_known_version().number);
       return session_->restart();
     }
+    if (!is_registered_ && is_digest_outdated_) return session_->restart();
+    if (pending_buckets_) add_bucket_changes(view_, *std::exchange(pending_buckets_, std::nullopt), update);
     for (ChannelEntry& channel : update.channels) {
       if (auto config = pending_configs_.extract(channel.id)) channel.config = std::move(config.mapped());
     }
+    if (watches_) watches_->filter_update(update);
     if (!is_registered_) complete_registration();
     has_configs_ = true;
     apply_update(std::move(update));
@@ -379,6 +428,7 @@ class DirectoryClient::Impl {
     close_fetches();
     config_sources_ = {};
     cache_.discard_loaded_view();
+    if (watches_) watches_->handle_session_start();
     for (const auto& [channel, report] : reports_) send(ReportChannel{report});
     for (const auto& [serial, open] : opens_) send(open.message);
     for (const RepeatActivity& message : recent_activity_.repeat_reports(runtime_.now())) send(message);
@@ -391,8 +441,8 @@ class DirectoryClient::Impl {
   }
 
   void apply_update(DirectoryUpdate update) {
-    const bool has_block_change =
-        update.is_snapshot || !update.blocks.empty() || !update.removed_blocks.empty();
+    const bool has_block_change = update.is_snapshot || !view_.is_initialized() || !update.blocks.empty() ||
+                                  !update.removed_blocks.empty();
     const ViewChanges changes = view_.apply_update(std::move(update));
     // The cluster id is durable before any handler stores data of that cluster.
     const bool stores_view = self_.role == Role::merger;
@@ -436,6 +486,7 @@ class DirectoryClient::Impl {
 
   const Hello hello_{NodeId{generate_nonzero_random(runtime_)}, Role::coordinator};
   std::optional<CoordinatorSession> session_;
+  std::optional<NameWatches> watches_;
   /// To the mergers of `fetches_`.
   LinkPool links_;
   std::map<NodeId, Fetch> fetches_;
@@ -444,11 +495,14 @@ class DirectoryClient::Impl {
   /// The session has delivered the directory.
   bool is_registered_ = false;
   bool has_configs_ = false;
+  /// A fetched view has changed what the registration describes.
+  bool is_digest_outdated_ = false;
   Duration start_time_ = runtime_.now().time_since_epoch();
   std::string last_rejection_;
   uint64_t next_merger_index_ = 0;
 
   std::map<ChannelId, ChannelConfig> pending_configs_;
+  std::optional<ViewBuckets> pending_buckets_;
   std::map<ChannelId, ChannelReport> reports_;
   RecentActivity recent_activity_;
   /// By serial.
@@ -505,6 +559,22 @@ const ChannelEntry* DirectoryClient::find_channel_by_name(const std::string& nam
   return impl_->get_view().find_channel_by_name(name);
 }
 
+NameWatch DirectoryClient::watch_name(const std::string& name,
+                                      const std::function<void()>& on_lookup_end) const {
+  NameWatches* watches = impl_->get_watches();
+  return watches != nullptr ? watches->watch_name(name, on_lookup_end) : nullptr;
+}
+
+bool DirectoryClient::is_name_known(const std::string& name) const {
+  const NameWatches* watches = impl_->get_watches();
+  return watches != nullptr && watches->is_name_known(name);
+}
+
+bool DirectoryClient::is_incarnation_removed(const std::string& name, ChannelId channel) const {
+  const NameWatches* watches = impl_->get_watches();
+  return watches != nullptr ? watches->is_incarnation_removed(name, channel) : is_channel_removed(channel);
+}
+
 bool DirectoryClient::is_channel_removed(ChannelId channel) const {
   return impl_->is_channel_removed(channel);
 }
@@ -542,7 +612,10 @@ void DirectoryClient::announce_drain() { impl_->announce_drain(); }
 void DirectoryClient::announce_drain_end() { impl_->announce_drain_end(); }
 
 bool DirectoryClient::serve_cached_view(Link& link, const Frame& frame) {
-  return dispatch_frame<FetchView>(frame, [&](const FetchView& request) { impl_->send_view(link, request); });
+  return dispatch_frame<FetchView>(frame,
+                                   [&](const FetchView& request) { impl_->send_view(link, request); }) ||
+         dispatch_frame<FetchName>(
+             frame, [&](const FetchName& request) { impl_->send_name_entries(link, request); });
 }
 
 }  // namespace tracksplit

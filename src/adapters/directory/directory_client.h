@@ -54,6 +54,9 @@ class DirectoryClient final : public Directory {
   const std::map<NodeId, NodeEntry>& get_nodes() const override;
   const std::map<ChannelId, ChannelEntry>& get_channels() const override;
   const ChannelEntry* find_channel_by_name(const std::string& name) const override;
+  NameWatch watch_name(const std::string& name, const std::function<void()>& on_lookup_end) const override;
+  bool is_name_known(const std::string& name) const override;
+  bool is_incarnation_removed(const std::string& name, ChannelId channel) const override;
   bool is_channel_removed(ChannelId channel) const override;
   const std::set<AccessBlock>& get_blocks() const override;
   uint64_t get_cluster_id() const override;

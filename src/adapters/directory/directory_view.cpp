@@ -24,9 +24,13 @@ ViewChanges DirectoryView::apply_update(DirectoryUpdate update) {
   cluster_version_ = std::max(cluster_version_, update.cluster_version);
   if (update.is_snapshot) {
     update.removed_nodes = list_absent_ids(nodes_, update.nodes);
+    blocks_.clear();
+  }
+  if (update.is_snapshot && ignores_snapshot_channels_) {
+    update.channels.clear();
+  } else if (update.is_snapshot) {
     update.removed_channels = list_absent_ids(channels_, update.channels);
     for (const ChannelId id : list_absent_ids(hidden_channels_, update.channels)) hidden_channels_.erase(id);
-    blocks_.clear();
   }
   blocks_.insert(update.blocks.begin(), update.blocks.end());
   for (const AccessBlock& block : update.removed_blocks) blocks_.erase(block);
@@ -55,18 +59,23 @@ ViewChanges DirectoryView::apply_update(DirectoryUpdate update) {
   return changes;
 }
 
-DirectoryUpdate DirectoryView::make_snapshot() const {
+DirectoryUpdate DirectoryView::make_snapshot_without_channels() const {
   DirectoryUpdate snapshot{.version = version_,
                            .next_channel_id = next_channel_id_,
                            .is_snapshot = true,
                            .signature = signature_,
                            .cluster_version = cluster_version_};
   for (const auto& [id, node] : nodes_) snapshot.nodes.push_back(node);
+  snapshot.blocks.assign(blocks_.begin(), blocks_.end());
+  return snapshot;
+}
+
+DirectoryUpdate DirectoryView::make_snapshot() const {
+  DirectoryUpdate snapshot = make_snapshot_without_channels();
   for (const auto& [id, channel] : channels_) snapshot.channels.push_back(channel);
   for (const auto& [id, channel] : hidden_channels_) snapshot.channels.push_back(channel);
   std::ranges::inplace_merge(snapshot.channels, snapshot.channels.begin() + std::ssize(channels_), {},
                              &ChannelEntry::id);
-  snapshot.blocks.assign(blocks_.begin(), blocks_.end());
   return snapshot;
 }
 
@@ -88,6 +97,20 @@ bool DirectoryView::is_channel_removed(ChannelId id) const {
 const ChannelEntry* DirectoryView::find_channel_by_name(const std::string& name) const {
   const auto found = incarnations_.find(name);
   return found == incarnations_.end() ? nullptr : find_channel(*found->second.rbegin());
+}
+
+std::vector<EntryStamp> DirectoryView::list_stamps() const {
+  std::vector<EntryStamp> stamps;
+  for (const auto* entries : {&channels_, &hidden_channels_}) {
+    for (const auto& [id, entry] : *entries) stamps.push_back({id, entry.revision, entry.config.has_value()});
+  }
+  return stamps;
+}
+
+const std::set<ChannelId>& DirectoryView::list_incarnations(const std::string& name) const {
+  static const std::set<ChannelId> no_ids;
+  const auto found = incarnations_.find(name);
+  return found == incarnations_.end() ? no_ids : found->second;
 }
 
 bool DirectoryView::put_node(NodeEntry node) {

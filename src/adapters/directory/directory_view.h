@@ -21,8 +21,11 @@ class DirectoryView {
   ViewChanges apply_update(DirectoryUpdate update);
   /// From now on, only make_snapshot returns the entries with `is_expired` that apply_update receives.
   void hide_expired_entries() { hides_expired_entries_ = true; }
+  /// From now on, a snapshot replaces only the nodes and the blocks, and its channels are ignored.
+  void ignore_snapshot_channels() { ignores_snapshot_channels_ = true; }
   /// Returns the whole view, with its configurations.
   DirectoryUpdate make_snapshot() const;
+  DirectoryUpdate make_snapshot_without_channels() const;
 
   ViewVersion get_version() const { return version_; }
   ChannelId get_next_channel_id() const { return next_channel_id_; }
@@ -36,11 +39,19 @@ class DirectoryView {
   const ChannelEntry* find_channel(ChannelId id) const;
   /// The id has been used, and its entry is gone or only keeps the operator's settings.
   bool is_channel_removed(ChannelId id) const;
+  /// For a view that has all entries of `name`.
+  bool is_incarnation_removed(const std::string& /*name*/, ChannelId id) const {
+    return is_channel_removed(id);
+  }
   /// Returns the latest incarnation of `name`, or null.
   const ChannelEntry* find_channel_by_name(const std::string& name) const;
   /// The ids of all entries, by their name.
   const std::map<std::string, std::set<ChannelId>>& get_incarnations() const { return incarnations_; }
+  std::vector<EntryStamp> list_stamps() const;
+  /// The ids of the entries of `name`.
+  const std::set<ChannelId>& list_incarnations(const std::string& name) const;
 
+  void set_next_channel_id(ChannelId id) { next_channel_id_ = id; }
   /// Each returns whether the view changed.
   bool put_node(NodeEntry node);
   bool put_channel(ChannelEntry channel);
@@ -59,6 +70,7 @@ class DirectoryView {
   std::map<ChannelId, ChannelEntry> channels_;
   std::map<std::string, std::set<ChannelId>> incarnations_;
   std::set<AccessBlock> blocks_;
+  bool ignores_snapshot_channels_ = false;
   bool hides_expired_entries_ = false;
   std::map<ChannelId, ChannelEntry> hidden_channels_;
 };

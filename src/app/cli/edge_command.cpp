@@ -46,8 +46,11 @@ void run_edge(const EdgeFlags& flags) {
                              edge->accept_browser(std::move(connection), std::move(request), refusal);
                            },
                        .is_retained =
-                           [&](ChannelId id) {
-                             return find_channel_of_incarnation(runner.get_directory(), id) != nullptr;
+                           [&](const std::string& name, ChannelId id) {
+                             // Each check prolongs the watch, so that a stop or the removal arrives.
+                             const Directory& directory = runner.get_directory();
+                             directory.hold_name(name);
+                             return find_channel_of_incarnation(directory, id, name) != nullptr;
                            }},
         HlsOptions{.listen_address = flags.http_listen_address,
                    .check_token = options.node.check_token,

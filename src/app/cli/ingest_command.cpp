@@ -105,7 +105,7 @@ uint32_t find_lowest_pixel_rate_limit(const std::vector<VideoCostModel>& models)
   return std::ranges::min_element(models, {}, get_limit)->max_megapixels_per_second;
 }
 
-/// Implements ReservationUpdate on the loop of `directory`.
+/// Implements ReservationUpdate on the loop of `directory`, once that has looked the channel's name up.
 void update_reservation(Directory& directory, const IngestOptions& options,
                         const std::vector<PipelineConfig>& pipelines, PublishRequest request,
                         ChannelId incarnation, const ReservationHandler& on_result) {
@@ -138,9 +138,14 @@ MediaGatewayOptions make_gateway_options(NodeRunner& runner, const IngestFlags& 
   gateway.check_token = std::bind_front(&NodeOptions::find_token_refusal, ingest.node);
   gateway.compute_token_signature = make_token_completion(flags.node);
   gateway.renew_token = make_token_renewal(flags.node);
-  gateway.update_reservation = [&runner, &ingest](const auto&... arguments) {
-    runner.get_loop().post([&runner, &ingest, arguments...] {
-      update_reservation(runner.get_directory(), ingest, runner.get_config().policy.pipelines, arguments...);
+  gateway.update_reservation = [&runner, &ingest](const PublishRequest& request, const auto&... arguments) {
+    runner.get_loop().post([&runner, &ingest, request, arguments...] {
+      const auto update = [&runner, &ingest, request, arguments...] {
+        update_reservation(runner.get_directory(), ingest, runner.get_config().policy.pipelines, request,
+                           arguments...);
+      };
+      runner.get_directory().watch_name(request.channel.name, update);
+      if (runner.get_directory().is_name_known(request.channel.name)) update();
     });
   };
   return gateway;

@@ -15,7 +15,7 @@ struct ViewerHandlers {
   std::function<void(std::unique_ptr<Connection>, WatchRequest, const std::optional<Error>& refusal)>
       on_browser;
   /// Whether the directory still lists the incarnation, which it does until the retention has passed.
-  std::function<bool(ChannelId)> is_retained;
+  std::function<bool(const std::string& name, ChannelId)> is_retained;
 };
 
 /// An edge's HTTP port: low-latency HLS, the player page and WebSocket handshakes. docs/integrating/hls.md

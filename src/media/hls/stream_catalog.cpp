@@ -39,10 +39,11 @@ std::shared_ptr<StreamCatalog::Entry> StreamCatalog::get_entry(const Key& key, C
   return entry;
 }
 
-void StreamCatalog::mark_expired_entries(const std::function<bool(ChannelId)>& is_retained) {
+void StreamCatalog::mark_expired_entries(
+    const std::function<bool(const std::string& name, ChannelId)>& is_retained) {
   const std::lock_guard lock(mutex_);
-  for (const auto& [name, entry] : entries_)
-    entry->is_expired = entry->is_finished && !is_retained(entry->incarnation);
+  for (const auto& [key, entry] : entries_)
+    entry->is_expired = entry->is_finished && !is_retained(key.first, entry->incarnation);
 }
 
 void StreamCatalog::set_access_rules(AccessRules rules) {

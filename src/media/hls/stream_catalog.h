@@ -40,7 +40,7 @@ class StreamCatalog {
   /// referenced.
   std::shared_ptr<Entry> get_entry(const Key& key, ChannelId incarnation, Instant now);
   /// Schedules the removal of the finished streams for whose incarnation `is_retained` returns false.
-  void mark_expired_entries(const std::function<bool(ChannelId)>& is_retained);
+  void mark_expired_entries(const std::function<bool(const std::string& name, ChannelId)>& is_retained);
   void set_access_rules(AccessRules rules);
   /// Null until they have been set.
   std::shared_ptr<const AccessRules> get_access_rules() const;

@@ -26,4 +26,17 @@ struct MergerCutoff {
   ChannelRank cutoff;
 };
 
+/// The live channels of an overloaded merger, among which its ingests choose the cutoff. Each of them has
+/// only the entries of its own channels.
+struct MergerChannels {
+  static constexpr MessageType type = 276;
+  struct Channel {
+    ChannelRank rank;
+    std::vector<NodeId> replicas;
+
+    bool operator==(const Channel&) const = default;
+  };
+  std::vector<Channel> channels;
+};
+
 }  // namespace tracksplit

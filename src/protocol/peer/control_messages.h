@@ -73,6 +73,26 @@ struct CoordinatorNotice {
   std::string leader_address;
 };
 
+/// Summarizes the nodes and the blocks of a view: for each bucket, the exclusive or of its entries' hashes.
+struct ViewDigest {
+  static constexpr size_t bucket_count = 64;
+  /// Each is empty, or has bucket_count elements.
+  std::vector<uint64_t> nodes;
+  std::vector<uint64_t> blocks;
+
+  bool operator==(const ViewDigest&) const = default;
+};
+
+/// Identifies one state of a channel's entry.
+struct EntryStamp {
+  ChannelId id = ChannelId::none;
+  uint64_t revision = 0;
+  /// The holder has the current configuration too.
+  bool has_config = false;
+
+  bool operator==(const EntryStamp&) const = default;
+};
+
 /// Starts a session with the active coordinator. It is repeated when the node starts to drain.
 struct RegisterNode {
   static constexpr MessageType type = 200;
@@ -95,6 +115,26 @@ struct RegisterNode {
   uint32_t merger_count = 0;
   /// Mergers: the branch of the newer of the view and the stored view; zero if unknown. See ViewHistory.
   uint64_t branch_id = 0;
+  /// What the node has already, and the coordinator therefore omits.
+  ViewDigest digest;
+  /// Mergers only.
+  std::vector<EntryStamp> held_entries;
+};
+
+/// Precedes the first DirectoryUpdate of a session. It has all nodes and blocks of the buckets in which
+/// RegisterNode::digest differs from the directory's.
+struct ViewBuckets {
+  static constexpr MessageType type = 275;
+  /// One bit per bucket.
+  uint64_t node_mask = 0;
+  uint64_t block_mask = 0;
+  std::vector<NodeEntry> nodes;
+  std::vector<AccessBlock> blocks;
+};
+
+struct EncodedViewBuckets {
+  static constexpr MessageType type = ViewBuckets::type;
+  EncodedTail buckets;
 };
 
 /// Ends the session. The node registers again after a backoff.
@@ -150,6 +190,7 @@ struct ChannelConfigNotice {
 struct FetchView {
   static constexpr MessageType type = 204;
   ViewVersion min_version;
+  bool omits_channels = false;
 };
 
 struct OpenChannel {

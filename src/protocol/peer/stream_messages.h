@@ -161,6 +161,8 @@ struct Subscribe {
   std::vector<BundleIndex> next_bundles;
   /// Starts at a retained join point at or before `first_bundle`, if there is one.
   bool starts_at_join_point = false;
+  /// For a relay, which may have to look the channel up.
+  std::string channel_name;
 };
 
 /// The viewers that a live subscription serves, also through relays. Sent when that number has changed, at

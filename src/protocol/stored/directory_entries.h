@@ -211,6 +211,9 @@ struct ChannelEntry {
   std::optional<SourceTime> announced_loss_end;
   /// Unix microseconds of the latest `channel priority`, so that the later of two copies wins.
   uint64_t priority_timestamp = 0;
+  /// Increases with each change of the entry, to at least the Unix time in microseconds of the coordinator's
+  /// election. A store that was rolled back therefore repeats no value.
+  uint64_t revision = 0;
 
   /// The first term of the latest generation. Ingests accept no progress of a lower term.
   Term get_generation_term() const { return generations.empty() ? Term{} : generations.back().term; }

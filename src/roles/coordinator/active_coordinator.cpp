@@ -85,6 +85,7 @@ ActiveCoordinator::ActiveCoordinator(Runtime& runtime, LinkPool& links, const Cl
       last_commit_observed_time_(runtime.get_observed_time()),
       is_first_leader_(is_first_leader),
       may_need_branch_(std::ranges::count(stored_snapshot.nodes, Role::merger, &NodeEntry::role) != 0) {
+  state_.min_revision = std::max<int64_t>(monitor_.get_unix_time().count(), 0);
   if (!is_serving_) base_version_.cluster_id = generate_nonzero_random(runtime);
 }
 
@@ -332,8 +333,8 @@ void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
   if (subscriber == publisher_.get_subscribers().end()) return;
   const NodeId node = subscriber->second.node;
   dispatch_frame<OpenChannel, ReportChannel, RequestTakeover, ReportLoad, ReportActivity, RepeatActivity,
-                 CheckStageReply>(frame,
-                                  [&](const auto& message) { handle_message(link_id, node, message); });
+                 CheckStageReply, WatchNames>(
+      frame, [&](const auto& message) { handle_message(link_id, node, message); });
 }
 
 void ActiveCoordinator::end_session(LinkId link, LinkLoss loss) {

@@ -92,6 +92,9 @@ class ActiveCoordinator {
   void handle_message(LinkId /*link*/, NodeId node, const CheckStageReply& message) {
     resources_.handle_stage_reply(node, message);
   }
+  void handle_message(LinkId link, NodeId /*node*/, const WatchNames& message) {
+    publisher_.watch_names(link, message);
+  }
   void send_stage_check(NodeId processor, const CheckStage& check);
   /// Returns false, and sends nothing, while the channel of `reply` is not committed as live, with its latest
   /// reservation.

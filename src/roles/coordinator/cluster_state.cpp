@@ -86,7 +86,7 @@ ClusterState::ClusterState(ClusterPolicy policy, DirectoryUpdate committed_snaps
       taken_next_channel_id_(next_channel_id_),
       cluster_version_(std::max(committed_snapshot.cluster_version, min_peer_protocol_version)) {
   for (const NodeEntry& node : committed_snapshot.nodes) put_node(node);
-  for (ChannelEntry& channel : committed_snapshot.channels) put_channel(std::move(channel));
+  for (ChannelEntry& channel : committed_snapshot.channels) store_channel(std::move(channel));
   for (const AccessBlock& block : committed_snapshot.blocks) view_.set_blocked(block, true);
   changed_nodes_.clear();
   changed_channels_.clear();
@@ -323,11 +323,21 @@ void ClusterState::announce_state(const ChannelEntry& channel) const {
 }
 
 void ClusterState::put_channel(ChannelEntry channel) {
-  if (const ChannelEntry* previous = view_.find_channel(channel.id)) {
+  const ChannelEntry* previous = view_.find_channel(channel.id);
+  // A copy that a node has returned keeps its revision.
+  const bool is_newer_copy = channel.revision > (previous != nullptr ? previous->revision : 0);
+  if (previous != nullptr) {
+    channel.revision = std::max(channel.revision, previous->revision);
+    if (channel == *previous) return;
     update_usage(*previous, -1);
     if (previous->config && channel.config && channel.config != previous->config)
       channel.config->revision = previous->config->revision + 1;
   }
+  if (!is_newer_copy) channel.revision = std::max(channel.revision + 1, min_revision);
+  store_channel(std::move(channel));
+}
+
+void ClusterState::store_channel(ChannelEntry channel) {
   // take_changes can commit an entry before the counter that has issued the id of its generation.
   if (!channel.generations.empty()) reserve_channel_id(channel.generations.back().id);
   update_usage(channel, 1);

@@ -212,8 +212,12 @@ class ClusterState {
   /// After an election, a node that was up has neither registered nor used up its grace period.
   bool is_awaiting_nodes = false;
   NetworkCapacity network;
+  /// See ChannelEntry::revision.
+  uint64_t min_revision = 0;
 
  private:
+  /// The reservations of an earlier entry must have been released.
+  void store_channel(ChannelEntry channel);
   /// Returns how many channels of the cluster's mean demand `node` carries unless it is throttled.
   int64_t count_nominal_channels(const NodeEntry& node) const;
   /// Adds (`sign` 1) or releases (`sign` -1) the reservations of `channel`.

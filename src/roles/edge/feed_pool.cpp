@@ -169,6 +169,7 @@ Feed& FeedPool::add_feed(const ChannelEntry& channel, std::optional<BundleRange>
   route = std::make_unique<Route>(
       Route{.feed = std::make_unique<Feed>(runtime_, channel.id, range, gaps_),
             .channel_name = channel.name,
+            .name_watch = directory_.hold_name(channel.name),
             .next_relay_check_time = now + links_.get_timing().get_operation_timeout(),
             .last_use_time = now});
   if (prepare_feed) prepare_feed(*route->feed);
@@ -219,7 +220,8 @@ void FeedPool::follow_relay(Route& route, Link& link) {
 void FeedPool::move_to_relay(Route& route, Link& link) {
   const BundleCache* cache = route.feed->get_cache();
   if (cache == nullptr) return follow_relay(route, link);
-  route.probe.open(links_, link, {route.feed->get_channel(), ++last_serial_}, cache->get_video_end());
+  route.probe.open(links_, link, {route.feed->get_channel(), ++last_serial_}, route.channel_name,
+                   cache->get_video_end());
 }
 
 void FeedPool::handle_probe_part(Link& link, const StreamKey& stream) {
@@ -257,7 +259,9 @@ void FeedPool::open_subscription(Route& route, Link& link) {
     route.generation_term = channel->get_generation_term();
   route.reported_viewer_count = 0;
   ++counters_.subscription_count;
-  link.send(route.feed->make_subscription(route.serial));
+  Subscribe subscription = route.feed->make_subscription(route.serial);
+  if (route.relay != NodeId::none) subscription.channel_name = route.channel_name;
+  link.send(subscription);
 }
 
 void FeedPool::close_subscription(Route& route) {
@@ -334,7 +338,8 @@ void FeedPool::maintain_feeds() {
   for (auto item = routes_.begin(); item != routes_.end();) {
     Route& route = *item->second;
     Feed& feed = *route.feed;
-    if (!feed.get_error() && directory_.is_channel_removed(feed.get_channel()) && feed.is_incomplete()) {
+    if (!feed.get_error() && feed.is_incomplete() &&
+        directory_.is_incarnation_removed(route.channel_name, feed.get_channel())) {
       feed.fail_readers(
           {.code = ErrorCode::cursor_expired,
            .message = fmt::format("incarnation={} has expired", to_integer(feed.get_channel()))});

@@ -59,6 +59,7 @@ class FeedPool {
   struct Route {
     std::unique_ptr<Feed> feed;
     std::string channel_name;
+    NameWatch name_watch;
     /// None while the feed follows the leader.
     NodeId relay = NodeId::none;
     /// The parent of a new feed, while its link is connecting and the feed tries the leader too.

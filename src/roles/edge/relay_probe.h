@@ -11,11 +11,12 @@ namespace tracksplit {
 class RelayProbe {
  public:
   /// Replaces an open probe.
-  void open(LinkPool& links, Link& link, const StreamKey& stream, BundleIndex next_bundle) {
+  void open(LinkPool& links, Link& link, const StreamKey& stream, const std::string& channel_name,
+            BundleIndex next_bundle) {
     close(links);
     link_ = link.get_id();
     stream_ = stream;
-    link.send(Subscribe{.stream = stream, .first_bundle = next_bundle});
+    link.send(Subscribe{.stream = stream, .first_bundle = next_bundle, .channel_name = channel_name});
   }
   void close(LinkPool& links) {
     if (Link* link = links.find(std::exchange(link_, LinkId::none)))

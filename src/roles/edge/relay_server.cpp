@@ -137,6 +137,7 @@ bool RelayServer::handle_frame(Link& link, const Frame& frame) {
 }
 
 void RelayServer::handle_link_close(const Link& link) {
+  lookups_.erase(lookups_.lower_bound({link.get_id(), 0}), lookups_.upper_bound({link.get_id(), UINT64_MAX}));
   subscribers_.erase(subscribers_.lower_bound({link.get_id(), 0}),
                      subscribers_.upper_bound({link.get_id(), UINT64_MAX}));
 }
@@ -147,6 +148,17 @@ void RelayServer::start_drain() {
 }
 
 void RelayServer::handle_message(Link& link, const Subscribe& subscription) {
+  if (is_draining_ || directory_.is_name_known(subscription.channel_name))
+    return add_subscriber(link, subscription);
+  const std::pair key{link.get_id(), subscription.stream.serial};
+  directory_.watch_name(subscription.channel_name,
+                        lookups_[key].guard_callback([this, &link, key, subscription] {
+                          lookups_.erase(key);
+                          add_subscriber(link, subscription);
+                        }));
+}
+
+void RelayServer::add_subscriber(Link& link, const Subscribe& subscription) {
   if (is_draining_) return refuse_stream(link, subscription.stream, "the relay is draining");
   const ChannelEntry* channel = directory_.find_channel(subscription.stream.channel);
   if (channel == nullptr)
@@ -163,6 +175,7 @@ void RelayServer::handle_message(Link& link, const ReportAudience& report) {
 }
 
 void RelayServer::handle_message(Link& link, const CloseStream& close) {
+  lookups_.erase({link.get_id(), close.stream.serial});
   subscribers_.erase({link.get_id(), close.stream.serial});
 }
 

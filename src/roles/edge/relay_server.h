@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/lifetime.h"
 #include "roles/edge/feed_pool.h"
 
 namespace tracksplit {
@@ -23,6 +24,7 @@ class RelayServer {
   class Subscriber;
 
   void handle_message(Link& link, const Subscribe& subscription);
+  void add_subscriber(Link& link, const Subscribe& subscription);
   void handle_message(Link& link, const ReportAudience& report);
   void handle_message(Link& link, const CloseStream& close);
 
@@ -32,6 +34,8 @@ class RelayServer {
   bool is_draining_ = false;
   /// By link and serial.
   std::map<std::pair<LinkId, uint64_t>, std::unique_ptr<Subscriber>> subscribers_;
+  /// The subscriptions that wait for the lookup of their channel's name. Erasing one cancels it.
+  std::map<std::pair<LinkId, uint64_t>, Lifetime> lookups_;
 };
 
 }  // namespace tracksplit

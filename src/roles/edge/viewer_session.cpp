@@ -115,8 +115,19 @@ void ViewerSession::handle_request(WatchRequest request) {
     writer_.enable_adaptation(*rendition);
   }
   set_state(State::awaiting_channel);
+  name_watch_ = context_.directory.hold_name(request_.channel);
+  if (!context_.directory.is_name_known(request_.channel)) await_name();
   resolve_channel();
   schedule_timer();
+}
+
+void ViewerSession::await_name() {
+  lookup_lifetime_ = std::make_unique<Lifetime>();
+  context_.directory.watch_name(request_.channel, lookup_lifetime_->guard_callback([this] {
+    if (state_ != State::awaiting_channel) return;
+    resolve_channel();
+    schedule_timer();
+  }));
 }
 
 void ViewerSession::handle_timer() {

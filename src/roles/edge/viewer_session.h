@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/lifetime.h"
 #include "roles/edge/switch_advisor.h"
 #include "roles/edge/viewer_reader.h"
 
@@ -35,6 +36,7 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
 
   void handle_frame(const Frame& frame);
   void handle_browser_input(const Bytes& input);
+  void await_name();
   void handle_timer();
   void schedule_timer();
   void resolve_channel();
@@ -49,6 +51,9 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   std::unique_ptr<Connection> connection_;
   ViewerWriter writer_;
   WatchRequest request_;
+  NameWatch name_watch_;
+  /// Only for the few sessions that arrive before the channel's entry.
+  std::unique_ptr<Lifetime> lookup_lifetime_;
   ViewerPosition position_{context_, request_, writer_, *this};
   /// While set, the session is detached from its feed, its timer is stopped and its next bundle is stale.
   WriteGroup* write_group_ = nullptr;

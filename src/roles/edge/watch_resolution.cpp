@@ -27,8 +27,8 @@ std::optional<std::variant<WatchTarget, Error>> resolve_watch_request(ViewerCont
   if (request.cursor && !(is_internal && request.cursor->next_bundle == latest_join_bundle))
     first_bundle = request.cursor->next_bundle;
 
-  const bool is_removed =
-      channel == nullptr && requested != ChannelId::none && directory.is_channel_removed(requested);
+  const bool is_removed = channel == nullptr && requested != ChannelId::none &&
+                          directory.is_incarnation_removed(request.channel, requested);
   if (requested != ChannelId::none && !first_bundle &&
       (is_removed || (channel != nullptr && channel->name != request.channel)))
     return Error{.code = ErrorCode::unknown_channel, .message = "the channel has no such incarnation"};
@@ -38,6 +38,10 @@ std::optional<std::variant<WatchTarget, Error>> resolve_watch_request(ViewerCont
   }
   const bool is_stopped = channel != nullptr && channel->is_stopped;
   const bool is_blocked = directory.is_blocked(BlockKind::channel, request.channel);
+  if (!is_blocked && !directory.is_name_known(request.channel)) {
+    if (wait_time < directory_timeout) return std::nullopt;
+    return context.admission.make_redirect(protocol, "this edge's directory view is out of date");
+  }
   // This edge may be cut off from a broadcast that has started since. A viewer is redirected only once,
   // because every edge may lack a coordinator.
   const bool is_off_air =

@@ -69,7 +69,7 @@ void ChannelResolver::resolve_resumed_incarnation() {
         .code = ErrorCode::invalid_request,
         .message =
             fmt::format("session.resumed_incarnation={} belongs to another channel", to_integer(channel))});
-  } else if (context_.directory.is_channel_removed(channel)) {
+  } else if (context_.directory.is_incarnation_removed(request_.channel.name, channel)) {
     handlers_.on_removal(channel);
   }
 }

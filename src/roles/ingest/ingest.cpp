@@ -170,6 +170,9 @@ class Ingest::Impl {
       if (overload_.handle_message(link.get_peer(), message))
         announcement_timer_->start_at(context_.runtime.now());
     });
+    dispatch_frame<MergerChannels>(frame, [&](MergerChannels message) {
+      overload_.handle_message(link.get_peer(), std::move(message));
+    });
     leaders_.handle_frame(link, frame);
   }
 

@@ -58,6 +58,8 @@ void OverloadControl::update_cutoffs() {
   std::erase_if(recovery_end_times_, [this](const auto& item) {
     return item.second <= runtime_.now() || links_.find_dialed(item.first) == nullptr;
   });
+  std::erase_if(merger_channels_,
+                [this](const auto& item) { return links_.find_dialed(item.first) == nullptr; });
   if (runtime_.is_overrunning() != is_overrun_announced_) announce_overrun(runtime_.is_overrunning());
   nodes_[directory_.get_self_id()].lag.is_lagging = runtime_.is_overrunning();
   const auto is_spare = [this](const auto& item) {
@@ -125,11 +127,12 @@ ChannelRank OverloadControl::get_cutoff(NodeId node) const {
   return found == nodes_.end() ? no_cutoff : found->second.controller.get_cutoff();
 }
 
-std::vector<NodeId> OverloadControl::list_limiting_mergers(const ChannelEntry& channel, NodeId leader) const {
+std::vector<NodeId> OverloadControl::list_limiting_mergers(const std::vector<NodeId>& replicas,
+                                                           NodeId leader) const {
   if (nodes_.empty()) return {};
   std::vector<NodeId> overloaded;
   size_t timely_count = 0;
-  for (const NodeId merger : channel.replicas) {
+  for (const NodeId merger : replicas) {
     const NodeEntry* node = directory_.find_node(merger);
     if (node == nullptr || node->state >= NodeState::down) continue;
     if (nodes_.contains(merger)) {
@@ -138,7 +141,7 @@ std::vector<NodeId> OverloadControl::list_limiting_mergers(const ChannelEntry& c
       ++timely_count;
     }
   }
-  if (timely_count <= channel.replicas.size() / 2) return overloaded;
+  if (timely_count <= replicas.size() / 2) return overloaded;
   // Two followers commit without the leader's disk, but not without its loop.
   const auto found = nodes_.find(leader);
   if (found == nodes_.end() || (!found->second.lag.is_lagging && get_cutoff(leader) == no_cutoff)) return {};
@@ -180,10 +183,21 @@ std::vector<ChannelRank> OverloadControl::list_ranks(NodeId node) const {
         ranks.push_back(get_channel_rank(*channel));
     }
   } else {
+    const auto add_channel = [&](const ChannelRank& rank, const std::vector<NodeId>& replicas) {
+      if (std::ranges::count(replicas, node) != 0 &&
+          std::ranges::count(list_limiting_mergers(replicas, replicas.front()), node) != 0)
+        ranks.push_back(rank);
+    };
+    // This ingest's own entries are more recent than the merger's list.
+    std::set<ChannelId> own_channels;
     for (const auto& [id, channel] : directory_.get_channels()) {
-      if (channel.state == ChannelState::live && std::ranges::count(channel.replicas, node) != 0 &&
-          std::ranges::count(list_limiting_mergers(channel, channel.replicas.front()), node) != 0)
-        ranks.push_back(get_channel_rank(channel));
+      own_channels.insert(channel.timeline_start);
+      if (channel.state == ChannelState::live) add_channel(get_channel_rank(channel), channel.replicas);
+    }
+    if (const auto found = merger_channels_.find(node); found != merger_channels_.end()) {
+      for (const auto& [rank, replicas] : found->second.channels) {
+        if (!own_channels.contains(rank.timeline_start)) add_channel(rank, replicas);
+      }
     }
   }
   std::ranges::sort(ranks);

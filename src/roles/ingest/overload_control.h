@@ -29,6 +29,9 @@ class OverloadControl {
   /// Each returns true if the message is news.
   bool handle_message(NodeId merger, const MergerLag& message);
   bool handle_message(NodeId merger, const MergerCutoff& message);
+  void handle_message(NodeId merger, MergerChannels message) {
+    merger_channels_[merger] = std::move(message);
+  }
   /// Leaders that took this ingest for silent would hand their channels over. It only sends.
   void announce_overrun(bool is_overrunning);
   void handle_link_up(NodeId merger);
@@ -44,7 +47,9 @@ class OverloadControl {
   SendQueue* find_queue(NodeId leader, const std::vector<NodeId>& mergers);
   ChannelRank get_cutoff(NodeId node) const;
   /// Returns the overloaded mergers that the commits of `channel` wait for.
-  std::vector<NodeId> list_limiting_mergers(const ChannelEntry& channel, NodeId leader) const;
+  std::vector<NodeId> list_limiting_mergers(const ChannelEntry& channel, NodeId leader) const {
+    return list_limiting_mergers(channel.replicas, leader);
+  }
   /// Returns this ingest or one of `mergers` if its cutoff suspends `channel`, and otherwise none.
   NodeId find_suspending_node(const ChannelEntry& channel, const std::vector<NodeId>& mergers) const;
   /// The node still measures its overload, so its cutoff is not merely on its way up.
@@ -65,6 +70,7 @@ class OverloadControl {
 
   /// Lowers a merger's cutoff to the overdue channel `id`, unless that is its highest.
   void suspend_overdue_channel(ChannelId id, NodeId leader);
+  std::vector<NodeId> list_limiting_mergers(const std::vector<NodeId>& replicas, NodeId leader) const;
   std::vector<ChannelRank> list_ranks(NodeId node) const;
 
   Runtime& runtime_;
@@ -72,6 +78,8 @@ class OverloadControl {
   LinkPool& links_;
   std::function<std::vector<ChannelId>()> list_own_channels_;
   std::map<NodeId, Node> nodes_;
+  /// From the mergers that have been overloaded.
+  std::map<NodeId, MergerChannels> merger_channels_;
   std::map<NodeId, SendQueue> queues_;
   bool has_spare_mergers_ = false;
   std::set<NodeId> connected_mergers_;

@@ -71,7 +71,8 @@ std::optional<Error> PublisherAccess::check_settings(const ChannelRequest& reque
 
 bool PublisherAccess::is_view_incomplete(const std::string& channel_name) const {
   const ChannelEntry* entry = directory_.find_channel_by_name(channel_name);
-  return directory_.get_nodes().empty() || (entry != nullptr && !entry->config);
+  return !directory_.is_name_known(channel_name) || directory_.get_nodes().empty() ||
+         (entry != nullptr && !entry->config);
 }
 
 // An edit of the configuration applies only to later broadcasts.

@@ -66,18 +66,31 @@ void PublisherConnection::handle_message(PublishAsWaitingBackup&& message) {
 void PublisherConnection::handle_message(PublishRequest&& request) {
   if (state_ != State::awaiting_request) throw ProtocolError("a connection carries only one PublishRequest");
   if (const auto error = validate_request(request)) return close_with_error(*error);
-  const auto verdict = context_.options.node.evaluate_token(request.channel.name, request.token);
-  if (const auto error = access_.authorize_request(request, verdict)) {
+  request_ = std::move(request);
+  const std::string& name = request_.channel.name;
+  const auto verdict = context_.options.node.evaluate_token(name, request_.token);
+  // An invalid token causes no lookup.
+  if (verdict && verdict->refusal) return authorize_request(verdict);
+  // The backup should not wait here while the broadcast that it awaits may need it.
+  if (has_awaited_incarnation() && !is_resuming() && context_.directory.get_nodes().empty())
+    return close_with_error({.code = ErrorCode::unavailable, .message = "this ingest has no directory yet"});
+  set_state(State::awaiting_name);
+  name_watch_ = context_.directory.watch_name(name, lifetime_.guard_callback([this, verdict] {
+    if (is_closed()) return;
+    if (context_.directory.is_name_known(request_.channel.name)) return authorize_request(verdict);
+    redirect_publisher("this ingest has not received the channel's entry from a coordinator or a merger");
+  }));
+  if (context_.directory.is_name_known(name)) authorize_request(verdict);
+}
+
+void PublisherConnection::authorize_request(const std::optional<TokenVerdict>& verdict) {
+  if (const auto error = access_.authorize_request(request_, verdict)) {
     if (error->code == ErrorCode::unavailable) return close_with_error(*error);
     const bool is_invalid = verdict && verdict->refusal;
-    context_.refusals.add_refusal(request.channel.name,
+    context_.refusals.add_refusal(request_.channel.name,
                                   is_invalid ? RefusalCause::invalid_token : RefusalCause::unauthorized);
     return close_with_error(*error);
   }
-  request_ = std::move(request);
-  // Its request could start a new incarnation before the view shows that the awaited one has been ended.
-  if (has_awaited_incarnation() && !is_resuming() && context_.directory.get_nodes().empty())
-    return close_with_error({.code = ErrorCode::unavailable, .message = "this ingest has no directory yet"});
   if (const auto error = find_backup_refusal()) return close_with_error(*error);
   validator_ = UnitValidator(request_.channel.rates);
   rates_.set_reserved_rates(request_.channel.rates);
@@ -348,7 +361,8 @@ void PublisherConnection::end_stream(Error cause) {
 
 void PublisherConnection::check_leader() {
   const ChannelId channel = attachment_->get_channel();
-  if (context_.directory.is_channel_removed(channel)) return handle_channel_removal(channel);
+  if (context_.directory.is_incarnation_removed(request_.channel.name, channel))
+    return handle_channel_removal(channel);
   // A request that cannot take the channel over must not cause a takeover of its log either.
   if (conflict_) {
     if (context_.runtime.get_observed_time() - state_start_time_ >=
@@ -440,6 +454,7 @@ void PublisherConnection::close() {
     context_.rates_by_channel[attachment_->get_channel()] = rates_;
   if (attachment_) attachment_->stream.close(true);
   attachment_.reset();
+  name_watch_.reset();
   writer_.reset();
   connection_.reset();
 }

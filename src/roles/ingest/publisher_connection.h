@@ -54,6 +54,8 @@ class PublisherConnection {
  private:
   enum class State : uint8_t {
     awaiting_request,
+    /// The directory looks the channel's name up.
+    awaiting_name,
     resolving_channel,
     awaiting_leader,
     /// A backup, while another session is sending units.
@@ -75,6 +77,7 @@ class PublisherConnection {
   void handle_reply(const InputOccupied& message);
   void handle_reply(const CloseStream& message);
 
+  void authorize_request(const std::optional<TokenVerdict>& verdict);
   void handle_resolution(const std::variant<ChannelId, Error>& result);
   void attach_channel(ChannelId channel);
   /// True if `unit` shows that the log has lost units of a publisher which does not send SettledInput.
@@ -116,6 +119,7 @@ class PublisherConnection {
   std::optional<PublisherWriter> writer_;
   State state_ = State::awaiting_request;
   PublishRequest request_;
+  NameWatch name_watch_;
   PublisherAccess access_{context_.directory, context_.options.publish_policy};
   BackupWait backup_;
   /// Why the request cannot take the channel over. The directory lists a stream as live until its output is
@@ -138,6 +142,7 @@ class PublisherConnection {
   Instant state_start_time_;
   std::optional<Instant> drain_deadline_;
   Instant last_frame_time_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tracksplit

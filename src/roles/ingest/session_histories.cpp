@@ -5,6 +5,8 @@ namespace tracksplit {
 std::shared_ptr<SessionHistory> SessionHistories::get_history(ChannelId channel, uint64_t session_id) {
   const auto [item, is_new] = sessions_.try_emplace({channel, session_id});
   if (is_new) environment_.leaders.track_channel(channel);
+  if (const ChannelEntry* entry = environment_.directory.find_channel(channel))
+    item->second.name_watch = environment_.directory.hold_name(entry->name);
   item->second.closure.reset();
   return item->second.history;
 }

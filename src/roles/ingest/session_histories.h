@@ -37,6 +37,7 @@ class SessionHistories {
   struct Session {
     std::shared_ptr<SessionHistory> history = std::make_shared<SessionHistory>();
     std::optional<Closure> closure;
+    NameWatch name_watch;
 
     bool is_connected() const { return history.use_count() > 1; }
   };

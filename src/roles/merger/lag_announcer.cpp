@@ -12,7 +12,8 @@ constexpr Duration min_announcement_time = 4 * load_report_interval;
 
 }  // namespace
 
-LagAnnouncer::LagAnnouncer(Runtime& runtime, LinkPool& links) : runtime_(runtime), links_(links) {
+LagAnnouncer::LagAnnouncer(Runtime& runtime, const Directory& directory, LinkPool& links)
+    : runtime_(runtime), directory_(directory), links_(links) {
   runtime.set_overrun_handler([this] {
     lag_end_time_ = runtime_.now() + min_announcement_time;
     announcement_.is_lagging = announcement_.is_overrunning = true;
@@ -27,7 +28,9 @@ void LagAnnouncer::add_link(Link& link) {
   std::erase_if(link_ids_, [this](LinkId id) { return links_.find(id) == nullptr; });
   link_ids_.insert(link.get_id());
   if (announcement_ != MergerLag{}) link.send(announcement_);
-  if (has_cutoff() && link.get_peer_role() == Role::ingest) link.send(MergerCutoff{cutoff_});
+  if (link.get_peer_role() != Role::ingest) return;
+  if (has_cutoff()) link.send(MergerCutoff{cutoff_});
+  if (!channels_.channels.empty()) link.send(channels_);
 }
 
 void LagAnnouncer::handle_tick(bool lacks_disk_bandwidth) {
@@ -37,6 +40,30 @@ void LagAnnouncer::handle_tick(bool lacks_disk_bandwidth) {
                                runtime_.is_overrunning()};
   if (std::exchange(announcement_, announcement) != announcement) announce_lag();
   update_cutoff();
+  announce_channels();
+}
+
+template <class Message>
+void LagAnnouncer::send_to_ingests(const Message& message) {
+  for (const LinkId id : link_ids_) {
+    if (Link* link = links_.find(id); link != nullptr && link->get_peer_role() == Role::ingest)
+      link->send(message);
+  }
+}
+
+void LagAnnouncer::announce_channels() {
+  if (announcement_ == MergerLag{} && !has_cutoff()) return channels_.channels.clear();
+  if (!channels_.channels.empty() && runtime_.now() < next_channel_announcement_time_) return;
+  next_channel_announcement_time_ = runtime_.now() + 2 * load_report_interval;
+  MergerChannels current;
+  for (const auto& [id, channel] : directory_.get_channels()) {
+    if (channel.state == ChannelState::live &&
+        std::ranges::count(channel.replicas, directory_.get_self_id()) != 0)
+      current.channels.push_back({get_channel_rank(channel), channel.replicas});
+  }
+  if (current.channels == channels_.channels) return;
+  channels_ = std::move(current);
+  send_to_ingests(channels_);
 }
 
 void LagAnnouncer::set_proposal(const Link& link, const ChannelRank& cutoff) {
@@ -53,11 +80,7 @@ void LagAnnouncer::update_cutoff() {
   for (const auto& [id, proposal] : proposals_) {
     if (links_.find(id)->is_up()) cutoff = std::min(cutoff, proposal);
   }
-  if (std::exchange(cutoff_, cutoff) == cutoff) return;
-  for (const LinkId id : link_ids_) {
-    if (Link* link = links_.find(id); link != nullptr && link->get_peer_role() == Role::ingest)
-      link->send(MergerCutoff{cutoff});
-  }
+  if (std::exchange(cutoff_, cutoff) != cutoff) send_to_ingests(MergerCutoff{cutoff});
 }
 
 void LagAnnouncer::announce_lag() {

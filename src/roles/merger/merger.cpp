@@ -442,7 +442,7 @@ class Merger::Impl {
   std::string name_;
   std::function<StoreMetrics()> get_store_metrics_;
   LinkPool links_;
-  LagAnnouncer lag_announcer_{runtime_, links_};
+  LagAnnouncer lag_announcer_{runtime_, directory_, links_};
   PeerTable peers_;
   ProcessorPool video_pool_;
   ProcessorPool audio_pool_;

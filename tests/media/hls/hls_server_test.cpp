@@ -103,7 +103,7 @@ class HlsServerTest : public testing::Test {
       loop,
       {.on_internal_viewer = [this](auto connection) { accept_viewer(std::move(connection)); },
        .on_browser = [this](auto, const WatchRequest& request, const auto&) { browser_request = request; },
-       .is_retained = [this](ChannelId) { return is_retained; }},
+       .is_retained = [this](const std::string&, ChannelId) { return is_retained; }},
       {.check_token =
            [](std::string_view, std::string_view token) {
              return token == "bad" ? TokenVerdict{"invalid token"}

@@ -68,6 +68,7 @@ void ControlPlaneTest::restart_coordinators() {
 }
 
 AdminOutcome ControlPlaneTest::execute_request(const AdminRequest& request) {
+  if (request.action == AdminAction::create_channel) watch_name(request.name);
   if (operator_host_ == nullptr) operator_host_ = &simulation_.add_host("admin-client");
   ClusterClient client(*operator_host_, coordinator_addresses_);
   std::optional<AdminOutcome> outcome;
@@ -90,6 +91,7 @@ TestNode& ControlPlaneTest::add_node(NodeEntry entry) {
   if (entry.name.empty()) entry.name = host_name;
   entry.peer_address = host_name + ":1";
   nodes_.push_back({simulation_.add_host(host_name), std::move(entry)});
+  nodes_.back().watches_all_names = new_nodes_watch_all_names_;
   start_node(nodes_.back());
   return nodes_.back();
 }
@@ -137,6 +139,16 @@ void ControlPlaneTest::start_node(TestNode& node) {
                                     const std::string& address) { node.moved_publishers[id] = address; },
        .measure_activity = [this, &node] { return measure_activity(node); },
        .get_highest_channel_id = [&node] { return node.highest_channel_id; }});
+  node.watches.clear();
+  if (!node.watches_all_names) return;
+  for (const std::string& name : watched_names_) node.watches.push_back(node.directory->hold_name(name));
+}
+
+void ControlPlaneTest::watch_name(const std::string& name) {
+  if (!watched_names_.insert(name).second) return;
+  for (TestNode& node : nodes_) {
+    if (node.directory && node.watches_all_names) node.watches.push_back(node.directory->hold_name(name));
+  }
 }
 
 ReportActivity ControlPlaneTest::measure_activity(TestNode& node) const {
@@ -209,6 +221,7 @@ void ControlPlaneTest::refresh_reports() {
 
 ControlPlaneTest::OpenResult ControlPlaneTest::open_channel(const ChannelRequest& request,
                                                             ChannelId awaited_incarnation) {
+  watch_name(request.name);
   std::optional<OpenResult> result;
   ingest_->directory->open_channel(request, awaited_incarnation, [&](const OpenResult& outcome) {
     if (const ChannelId* id = std::get_if<ChannelId>(&outcome)) {
@@ -267,6 +280,7 @@ std::vector<Error> ControlPlaneTest::open_channels(int count, StartRetry retry) 
   const Duration end_time = simulation_.get_time() + 8s;
   const std::function<void(const std::string&, bool)> send_request = [&](const std::string& name,
                                                                          bool is_first) {
+    watch_name(name);
     ingest_->directory->open_channel(make_request(name), {}, [&, name, is_first](const OpenResult& result) {
       const Error* error = std::get_if<Error>(&result);
       const bool may_retry = is_first || (retry == StartRetry::enabled && simulation_.get_time() < end_time);

@@ -33,6 +33,8 @@ struct TestNode {
   std::vector<TrackMove> moves;
   std::vector<PublisherRefusal> refusals;
   ChannelId highest_channel_id = ChannelId::none;
+  bool watches_all_names = true;
+  std::vector<NameWatch> watches;
 };
 
 struct TestCoordinator {
@@ -69,6 +71,8 @@ class ControlPlaneTest : public testing::Test {
   /// Runs until the ingest's view shows every running node as up.
   void wait_for_nodes();
 
+  /// All ingests and edges watch `name` from now on. The fixture calls it for each channel that it opens.
+  void watch_name(const std::string& name);
   OpenResult open_channel(const ChannelRequest& request, ChannelId awaited_incarnation = ChannelId::none);
   /// Reports a stall of `channels` from now on, as an ingest does, until each has a further generation.
   /// Returns how long that took, or nothing after `timeout`.
@@ -100,6 +104,7 @@ class ControlPlaneTest : public testing::Test {
   std::vector<TestNode*> mergers_;
   TestNode* ingest_ = nullptr;
   TestNode* edge_ = nullptr;
+  bool new_nodes_watch_all_names_ = true;
   /// Changes a report before it is sent.
   std::function<void(ChannelReport&)> edit_report_;
   /// How processors answer a check, if they do.
@@ -117,6 +122,7 @@ class ControlPlaneTest : public testing::Test {
   ReportActivity measure_activity(TestNode& node) const;
 
   std::map<ChannelId, std::pair<Term, NodeId>> leaders_;
+  std::set<std::string> watched_names_;
   int opened_count_ = 0;
   SimulatedRuntime* operator_host_ = nullptr;
 };

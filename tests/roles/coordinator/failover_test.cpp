@@ -245,7 +245,7 @@ TEST_F(FailoverTest, RestartedNodeGetsTheViewFromAMerger) {
   kill_node(*mergers_[0]);
   kill_node(*ingest_);
   start_node(*ingest_);
-  EXPECT_FALSE(get_view().is_channel_removed(ChannelId{1}));
+  EXPECT_FALSE(get_view().is_incarnation_removed("channel-0", ChannelId{1}));
   simulation_.run_for(500ms);
   EXPECT_EQ(get_view().get_channels().size(), 10);
   EXPECT_FALSE(get_view().is_coordinator_reachable());
@@ -273,6 +273,7 @@ TEST_F(FailoverTest, NodeIgnoresAnotherCluster) {
   for (TestNode& node : nodes_) kill_node(node);
   restart_coordinators({});
   const TestNode& new_node = add_node({.role = Role::edge});
+  ASSERT_TRUE(simulation_.run_until([&] { return new_node.directory->is_coordinator_reachable(); }, 10s));
   start_node(*mergers_[0]);
   simulation_.run_for(10s);
   EXPECT_EQ(new_node.directory->get_nodes().size(), 1);

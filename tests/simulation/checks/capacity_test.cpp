@@ -39,9 +39,7 @@ class CapacityTest : public ScriptedRunTest {
     }
   }
 
-  const ChannelEntry& get_entry() {
-    return *get_cluster().list_nodes(Role::ingest).back()->process->directory->find_channel_by_name("excess");
-  }
+  const ChannelEntry& get_entry() { return *get_cluster().find_entry("excess"); }
 
   std::optional<Publisher> publisher;
   std::optional<Error> error;

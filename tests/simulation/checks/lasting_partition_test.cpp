@@ -211,9 +211,10 @@ TEST_P(LastingPartitionTest, ChannelsStartOnThreeMergersWithOneBrokenLink) {
   const std::vector<SimulatedNode*> replicas = list_replicas();
   get_network().partition(replicas[0]->host, replicas[1]->host);
   expect_late_channels();
-  const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
-  for (const auto& [id, channel] : directory.get_channels())
-    EXPECT_EQ(channel.replicas.size(), replication_factor) << channel.name;
+  for (const SimulatedNode* merger : get_cluster().list_nodes(Role::merger)) {
+    for (const auto& [id, channel] : merger->process->directory->get_channels())
+      EXPECT_EQ(channel.replicas.size(), replication_factor) << channel.name;
+  }
 }
 
 TEST_P(LastingPartitionTest, ChannelsStartWhileAMergerReachesNoVideoProcessor) {

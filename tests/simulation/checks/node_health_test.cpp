@@ -133,6 +133,11 @@ TEST_P(DelayAttributionTest, LateFramesNameThePausedNode) {
   const auto& [hop, pause] = hops_and_pauses.at(GetParam());
   EXPECT_EQ(list_delay_causes(), std::set<std::string>{});
   SimulatedNode& node = GetParam() == Role::audio_processor ? find_denoiser() : find_busiest_node();
+  // The followers' timeout runs from the leader's last message, so its pause starts just after a release.
+  if (GetParam() == Role::merger) {
+    const size_t count = work_counts[&node.host];
+    ASSERT_TRUE(run->get_simulation().run_until([&] { return work_counts[&node.host] != count; }, 1s));
+  }
   pause_nodes({&node}, pause);
   run_for(1s);
   EXPECT_EQ(list_delay_causes(), std::set{hop + ' ' + node.host.get_name()});

@@ -46,8 +46,7 @@ TEST_F(ParameterChangeTest, ACreatedChannelKeepsItsPlayoutDelayForALatePublisher
                       {.addresses = get_cluster().list_client_addresses(Role::ingest), .channel = request},
                       {});
   run_for(10s);
-  const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
-  const ChannelEntry& entry = *directory.find_channel_by_name("sport");
+  const ChannelEntry& entry = *get_cluster().find_entry("sport");
   EXPECT_EQ(entry.state, ChannelState::live);
   EXPECT_EQ(entry.config.value().request.playout_delay, 4s);
 }
@@ -162,9 +161,7 @@ TEST_F(ParameterChangeTest, ChangeAtAnyMomentOfALostQuorumIsKeptIfItIsConfirmed)
     run_for(4s);
     expect_takeovers(1);
     // The last offer may be the old leader's, so the directory tells what the new generation runs.
-    const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
-    const StageConfig& stage =
-        directory.find_channel_by_name("news")->config.value().tracks[video_track].stage;
+    const StageConfig& stage = get_cluster().find_entry("news")->config.value().tracks[video_track].stage;
     EXPECT_EQ(stage.parameters.find(R"("jitter_us":77)") != std::string::npos, is_confirmed)
         << "offset_ms=" << offset / 1ms;
   }

@@ -256,10 +256,9 @@ class SlowFailoverTest : public QuorumLossTest {
   /// Returns whether a takeover has started 480 ms later, before an ordinary failover has used up its time.
   bool fail_leader() {
     run_for(600ms);
-    const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
     SimulatedCluster::cut_power(*list_replicas().front());
     run_for(480ms);
-    return !directory.find_channel_by_name("news")->generations.empty();
+    return !get_cluster().find_entry("news")->generations.empty();
   }
 };
 

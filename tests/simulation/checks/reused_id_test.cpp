@@ -35,8 +35,7 @@ class ReusedIdTest : public ScriptedRunTest {
   void stop_clocks() { get_cluster().set_unix_time_offset(-24h); }
 
   ChannelId find_channel_id(const std::string& name) {
-    const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
-    const ChannelEntry* entry = directory.find_channel_by_name(name);
+    const ChannelEntry* entry = get_cluster().find_entry(name);
     return entry != nullptr ? entry->id : ChannelId::none;
   }
 

@@ -44,9 +44,8 @@ class ScriptedRunTest : public testing::Test {
 
   /// The mergers of the latest incarnation, with its leader first.
   std::vector<SimulatedNode*> list_replicas() {
-    const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
     std::vector<SimulatedNode*> nodes;
-    for (const NodeId id : directory.find_channel_by_name("news")->replicas)
+    for (const NodeId id : get_cluster().find_entry("news")->replicas)
       nodes.insert(id == leader_id ? nodes.begin() : nodes.end(), get_cluster().find_node(id));
     return nodes;
   }

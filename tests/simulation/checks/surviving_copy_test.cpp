@@ -61,10 +61,7 @@ class SurvivingCopyTest : public ScriptedRunTest {
     run_for(1s);
   }
 
-  const Directory& get_directory() {
-    return *get_cluster().list_nodes(Role::ingest).front()->process->directory;
-  }
-  const ChannelEntry* find_entry() { return get_directory().find_channel(first_incarnation); }
+  const ChannelEntry* find_entry() { return get_cluster().find_entry(first_incarnation); }
   size_t count_live_bundles() { return get_workload().get_viewers().front().bundle_count; }
 
   /// The voters other than `survivor`.

@@ -63,13 +63,7 @@ class TakeoverTimelineTest : public ScriptedRunTest {
     client.connection.reset();
   }
 
-  std::vector<NodeId> list_replica_ids() {
-    return get_cluster()
-        .list_nodes(Role::ingest)
-        .back()
-        ->process->directory->find_channel(incarnation)
-        ->replicas;
-  }
+  std::vector<NodeId> list_replica_ids() { return get_cluster().find_entry(incarnation)->replicas; }
 
   void kill_mergers(size_t count) {
     const std::vector<NodeId> replicas = list_replica_ids();

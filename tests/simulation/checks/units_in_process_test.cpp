@@ -103,8 +103,7 @@ TEST_P(UnitsInProcessTest, ShowThatHasEndedIsOutputToItsEndWithoutAQuorum) {
   kill_majority();
   run_for(4s);
   EXPECT_TRUE(get_live_viewer().is_finished);
-  const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
-  EXPECT_FALSE(directory.find_channel_by_name("news")->is_broadcast_running());
+  EXPECT_FALSE(get_cluster().find_entry("news")->is_broadcast_running());
   for (SimulatedNode* merger : majority) get_cluster().start_node(*merger);
   finish_run();
 }

@@ -47,9 +47,7 @@ class WaitingBackupTest : public ScriptedRunTest, public testing::WithParamInter
     EXPECT_EQ(final_error->message, expected_message);
   }
 
-  const ChannelEntry* find_latest_entry() {
-    return get_cluster().list_nodes(Role::edge).front()->process->directory->find_channel_by_name("news");
-  }
+  const ChannelEntry* find_latest_entry() { return get_cluster().find_entry("news"); }
 
   std::optional<Publisher> backup;
   bool is_waiting = false;

@@ -38,6 +38,28 @@ std::vector<SimulatedNode*> SimulatedCluster::list_nodes(Role role) {
   return result;
 }
 
+template <class Finder>
+const ChannelEntry* SimulatedCluster::find_newest_entry(Finder find_copy) const {
+  const auto get_order = [](const ChannelEntry& entry) {
+    return std::tuple(entry.id, entry.revision, entry.config ? entry.config->revision + 1 : 0);
+  };
+  const ChannelEntry* newest = nullptr;
+  for (const SimulatedNode& node : nodes_) {
+    if (node.process == nullptr || !node.process->directory) continue;
+    const ChannelEntry* entry = find_copy(*node.process->directory);
+    if (entry != nullptr && (newest == nullptr || get_order(*entry) > get_order(*newest))) newest = entry;
+  }
+  return newest;
+}
+
+const ChannelEntry* SimulatedCluster::find_entry(const std::string& name) const {
+  return find_newest_entry([&](const Directory& directory) { return directory.find_channel_by_name(name); });
+}
+
+const ChannelEntry* SimulatedCluster::find_entry(ChannelId id) const {
+  return find_newest_entry([id](const Directory& directory) { return directory.find_channel(id); });
+}
+
 SimulatedNode* SimulatedCluster::find_node(NodeId id) {
   const auto found =
       std::ranges::find_if(nodes_, [id](const SimulatedNode& node) { return node.data.id == id; });

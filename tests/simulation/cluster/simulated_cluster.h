@@ -83,6 +83,10 @@ class SimulatedCluster {
   const std::deque<SimulatedNode>& get_nodes() const { return nodes_; }
   std::vector<SimulatedNode*> list_nodes(Role role);
   SimulatedNode* find_node(NodeId id);
+  /// Returns the newest copy of the latest entry of `name` that a running node has, or null. Of equal ones,
+  /// it is one with the configuration.
+  const ChannelEntry* find_entry(const std::string& name) const;
+  const ChannelEntry* find_entry(ChannelId id) const;
   std::vector<std::string> list_client_addresses(Role role);
   MemoryStoreState& get_metadata() { return metadata_; }
   /// The coordinators' Unix time is the simulated time plus `offset`.
@@ -115,6 +119,8 @@ class SimulatedCluster {
   void roll_back_node(SimulatedNode& node, const SimulatedData& earlier_data);
 
  private:
+  template <class Finder>
+  const ChannelEntry* find_newest_entry(Finder find_copy) const;
   SimulatedNode& create_node(Role role, std::optional<size_t> zone_index = std::nullopt);
   std::unique_ptr<Service> create_service(SimulatedNode& node, SimulatedProcess& process);
 

@@ -1,17 +1,13 @@
 #include "roles/coordinator/metadata/directory_publisher.h"
 
+#include <fmt/format.h>
+
 #include "adapters/directory/control_link.h"
-#include "adapters/directory/view_history.h"
+#include "adapters/directory/view_digest.h"
 #include "roles/coordinator/cluster_state.h"
 
 namespace tracksplit {
 namespace {
-
-Bytes encode_without_configs(DirectoryUpdate update, const std::string& signature) {
-  update.signature = signature;
-  for (ChannelEntry& channel : update.channels) channel.config.reset();
-  return encode_to_bytes(update);
-}
 
 bool needs_config(const DirectoryPublisher::Subscriber& subscriber, const ChannelEntry& channel) {
   // An expired entry can outlast all mergers of its placement, so every merger stores its settings.
@@ -35,30 +31,144 @@ DirectoryPublisher::DirectoryPublisher(LinkPool& links, DirectoryUpdate snapshot
 }
 
 void DirectoryPublisher::add_subscriber(Link& link, const RegisterNode& registration) {
-  const Subscriber subscriber{registration.node.id, registration.node.role};
-  subscribers_[link.get_id()] = subscriber;
+  const Subscriber& subscriber = subscribers_[link.get_id()] = {registration.node.id, registration.node.role};
+  DirectoryUpdate update = make_empty_update();
   if (is_processor(subscriber.role)) {
-    DirectoryUpdate update = make_empty_update();
     update.is_snapshot = true;
     for (const auto& [id, node] : view_.get_nodes()) {
       if (is_needed_by_processor(subscriber.node, node)) update.nodes.push_back(node);
     }
     return link.send(update);
   }
-  const auto send_config = [&](const ChannelEntry& channel) {
-    if (needs_config(subscriber, channel)) link.send(ChannelConfigNotice{channel.id, *channel.config});
-  };
-  if (std::optional<DirectoryUpdate> delta = make_delta(registration)) {
-    std::ranges::for_each(delta->channels, send_config);
-    return link.send(EncodedDirectoryUpdate{{encode_without_configs(*std::move(delta), signature_)}});
+  link.send(buckets_.encode_missing_buckets(registration.digest));
+  if (subscriber.role != Role::merger) return link.send(update);
+  merger_links_[subscriber.node] = link.get_id();
+  send_update(link, std::move(update), list_missing_entries(subscriber, registration.held_entries));
+}
+
+DirectoryPublisher::ChannelChanges DirectoryPublisher::list_missing_entries(
+    const Subscriber& merger, const std::vector<EntryStamp>& held) const {
+  ChannelChanges changes;
+  std::set<ChannelId> current_ids;
+  for (const EntryStamp& stamp : held) {
+    const ChannelEntry* entry = view_.find_channel(stamp.id);
+    if (entry == nullptr) {
+      changes.removed_ids.push_back(stamp.id);
+    } else if (entry->revision == stamp.revision && (stamp.has_config || !needs_config(merger, *entry))) {
+      current_ids.insert(stamp.id);
+    }
   }
-  for (const auto& [id, channel] : view_.get_channels()) send_config(channel);
-  if (encoded_snapshot_.empty())
-    encoded_snapshot_ = encode_without_configs(view_.make_snapshot(), signature_);
-  link.send(EncodedDirectoryUpdate{{encoded_snapshot_}});
+  for (const auto& [id, entry] : view_.get_channels()) {
+    if (!current_ids.contains(id)) changes.entries.emplace_back(&entry, needs_config(merger, entry));
+  }
+  return changes;
+}
+
+void DirectoryPublisher::remove_subscriber(LinkId link) {
+  const auto item = subscribers_.extract(link);
+  if (item.empty()) return;
+  merger_links_.erase(item.mapped().node);
+  for (const std::string& name : item.mapped().watched_names) remove_watcher(link, name);
+}
+
+void DirectoryPublisher::remove_watcher(LinkId link, const std::string& name) {
+  const auto found = watchers_.find(name);
+  std::erase(found->second, link);
+  if (found->second.empty()) watchers_.erase(found);
+}
+
+void DirectoryPublisher::watch_names(LinkId link_id, const WatchNames& request) {
+  Subscriber& subscriber = subscribers_.at(link_id);
+  if (!watches_names(subscriber.role)) throw ProtocolError("only ingests and edges watch names");
+  Link* link = links_.find(link_id);
+  if (link == nullptr) return;
+  for (const std::string& name : request.removed) {
+    if (subscriber.watched_names.erase(name) != 0) remove_watcher(link_id, name);
+  }
+  const bool includes_configs = subscriber.role == Role::ingest;
+  for (const auto& [name, digest] : request.added) {
+    if (!subscriber.watched_names.contains(name)) {
+      if (name.size() > max_watched_name_size || subscriber.watched_names.size() >= max_watched_name_count) {
+        throw ProtocolError(fmt::format("a watch exceeds max_name_size={} or max_name_count={}",
+                                        max_watched_name_size, max_watched_name_count));
+      }
+      subscriber.watched_names.insert(name);
+      watchers_[name].push_back(link_id);
+    }
+    if (digest == compute_name_digest(view_, name, includes_configs)) continue;
+    link->send(NameEntries{name, copy_name_entries(view_, name, includes_configs),
+                           view_.get_next_channel_id(),
+                           /*is_current=*/true});
+  }
+  if (!request.added.empty()) link->send(WatchConfirmed{request.serial, view_.get_next_channel_id()});
+}
+
+std::vector<LinkId> DirectoryPublisher::list_recipients(const ChannelEntry& entry) const {
+  const auto found = watchers_.find(entry.name);
+  std::vector<LinkId> links = found != watchers_.end() ? found->second : std::vector<LinkId>();
+  for (const auto& [merger, link] : merger_links_) links.push_back(link);
+  return links;
+}
+
+std::map<LinkId, DirectoryPublisher::ChannelChanges> DirectoryPublisher::distribute_channels(
+    const DirectoryUpdate& update) const {
+  std::map<LinkId, ChannelChanges> changes;
+  for (const ChannelEntry& entry : update.channels) {
+    // A node keeps a configuration that it has, so only a changed one is sent again.
+    const ChannelEntry* previous = view_.find_channel(entry.id);
+    const bool has_same_config = previous != nullptr && previous->config == entry.config;
+    for (const LinkId link : list_recipients(entry)) {
+      const Subscriber& subscriber = subscribers_.at(link);
+      changes[link].entries.emplace_back(
+          &entry,
+          needs_config(subscriber, entry) && !(has_same_config && needs_config(subscriber, *previous)));
+    }
+  }
+  for (const ChannelId id : update.removed_channels) {
+    if (const ChannelEntry* entry = view_.find_channel(id)) {
+      for (const LinkId link : list_recipients(*entry)) changes[link].removed_ids.push_back(id);
+    }
+  }
+  return changes;
+}
+
+void DirectoryPublisher::send_update(Link& link, DirectoryUpdate update, const ChannelChanges& changes) {
+  update.removed_channels = changes.removed_ids;
+  for (const auto& [entry, sends_config] : changes.entries) {
+    std::optional<ChannelConfig>& config = update.channels.emplace_back(*entry).config;
+    if (sends_config) link.send(ChannelConfigNotice{entry->id, *std::move(config)});
+    config.reset();
+  }
+  link.send(update);
 }
 
 void DirectoryPublisher::publish(const DirectoryUpdate& update) {
+  const bool concerns_all = !update.nodes.empty() || !update.removed_nodes.empty() ||
+                            !update.blocks.empty() || !update.removed_blocks.empty() ||
+                            update.cluster_version > view_.get_cluster_version();
+  if (concerns_all) update_processors(update);
+  const std::map<LinkId, ChannelChanges> channel_changes = distribute_channels(update);
+  view_.apply_update(update);
+  buckets_.handle_update(update);
+  signature_ = signer_.sign_update(update, view_.get_blocks());
+
+  DirectoryUpdate common = make_empty_update();
+  common.nodes = update.nodes;
+  common.removed_nodes = update.removed_nodes;
+  common.blocks = update.blocks;
+  common.removed_blocks = update.removed_blocks;
+  for (const auto& [link_id, changes] : channel_changes) {
+    if (Link* link = links_.find(link_id)) send_update(*link, common, changes);
+  }
+  if (!concerns_all) return;
+  const EncodedDirectoryUpdate encoded{{encode_to_bytes(common)}};
+  for (const auto& [link_id, subscriber] : subscribers_) {
+    if (is_processor(subscriber.role) || channel_changes.contains(link_id)) continue;
+    if (Link* link = links_.find(link_id)) link->send(encoded);
+  }
+}
+
+void DirectoryPublisher::update_processors(const DirectoryUpdate& update) {
   DirectoryUpdate processor_update{.version = update.version,
                                    .next_channel_id = update.next_channel_id,
                                    .cluster_version = update.cluster_version};
@@ -67,85 +177,21 @@ void DirectoryPublisher::publish(const DirectoryUpdate& update) {
     const NodeEntry* node = view_.find_node(id);
     if (node != nullptr && node->state == NodeState::lost) processor_update.removed_nodes.push_back(id);
   }
-  // A node keeps a configuration that it has, so only a changed one is sent again.
-  std::map<ChannelId, ChannelEntry> previous_entries;
-  for (const ChannelEntry& channel : update.channels) {
-    const ChannelEntry* previous = view_.find_channel(channel.id);
-    if (previous != nullptr && previous->config == channel.config)
-      previous_entries.emplace(channel.id, *previous);
-  }
-  record_changes(update);
-  view_.apply_update(update);
-  signature_ = signer_.sign_update(update, view_.get_blocks());
-  encoded_snapshot_ = {};
-  const EncodedDirectoryUpdate encoded{{encode_without_configs(update, signature_)}};
   for (const auto& [link_id, subscriber] : subscribers_) {
-    Link* link = links_.find(link_id);
-    if (link == nullptr) continue;
-    if (!is_processor(subscriber.role)) {
-      for (const ChannelEntry& channel : update.channels) {
-        if (!needs_config(subscriber, channel)) continue;
-        const auto previous = previous_entries.find(channel.id);
-        if (previous == previous_entries.end() || !needs_config(subscriber, previous->second))
-          link->send(ChannelConfigNotice{channel.id, *channel.config});
-      }
-      link->send(encoded);
-    } else {
-      processor_update.nodes.clear();
-      for (const NodeEntry& node : update.nodes) {
-        if (is_needed_by_processor(subscriber.node, node)) processor_update.nodes.push_back(node);
-      }
-      if (is_upgrade || !processor_update.nodes.empty() || !processor_update.removed_nodes.empty())
-        link->send(processor_update);
+    if (!is_processor(subscriber.role)) continue;
+    processor_update.nodes.clear();
+    for (const NodeEntry& node : update.nodes) {
+      if (is_needed_by_processor(subscriber.node, node)) processor_update.nodes.push_back(node);
     }
+    if (!is_upgrade && processor_update.nodes.empty() && processor_update.removed_nodes.empty()) continue;
+    if (Link* link = links_.find(link_id)) link->send(processor_update);
   }
-}
-
-void DirectoryPublisher::record_changes(const DirectoryUpdate& update) {
-  if (update.is_snapshot || !update.blocks.empty() || !update.removed_blocks.empty()) {
-    history_.clear();
-    history_size_ = 0;
-    return;
-  }
-  Changes& changes = history_.emplace_back(
-      Changes{view_.get_version().number, update.removed_nodes, update.removed_channels});
-  for (const NodeEntry& node : update.nodes) changes.nodes.push_back(node.id);
-  for (const ChannelEntry& channel : update.channels) changes.channels.push_back(channel.id);
-  history_size_ += changes.get_size();
-  while (history_size_ > view_.get_nodes().size() + view_.get_channels().size()) {
-    history_size_ -= history_.front().get_size();
-    history_.pop_front();
-  }
-}
-
-std::optional<DirectoryUpdate> DirectoryPublisher::make_delta(const RegisterNode& registration) const {
-  const ViewVersion seen = registration.version;
-  const auto first = std::ranges::find(history_, seen.number, &Changes::previous_version_number);
-  if (!registration.has_configs || seen.cluster_id != view_.get_version().cluster_id ||
-      (first == history_.end() && seen != view_.get_version()) ||
-      registration.branch_id != ViewHistory(view_).get_branch_id())
-    return std::nullopt;
-  std::set<NodeId> nodes;
-  std::set<ChannelId> channels;
-  for (auto changes = first; changes != history_.end(); ++changes) {
-    nodes.insert(changes->nodes.begin(), changes->nodes.end());
-    channels.insert(changes->channels.begin(), changes->channels.end());
-  }
-  DirectoryUpdate update = make_empty_update();
-  for (const NodeId id : nodes) {
-    const NodeEntry* node = view_.find_node(id);
-    node != nullptr ? update.nodes.push_back(*node) : update.removed_nodes.push_back(id);
-  }
-  for (const ChannelId id : channels) {
-    const ChannelEntry* channel = view_.find_channel(id);
-    channel != nullptr ? update.channels.push_back(*channel) : update.removed_channels.push_back(id);
-  }
-  return update;
 }
 
 DirectoryUpdate DirectoryPublisher::make_empty_update() const {
   return {.version = view_.get_version(),
           .next_channel_id = view_.get_next_channel_id(),
+          .signature = signature_,
           .cluster_version = view_.get_cluster_version()};
 }
 

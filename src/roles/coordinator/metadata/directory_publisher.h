@@ -1,20 +1,25 @@
 #pragma once
 
-#include <deque>
 #include <set>
+#include <unordered_map>
 
 #include "adapters/directory/directory_view.h"
 #include "adapters/links/link_pool.h"
+#include "protocol/peer/watch_messages.h"
+#include "roles/coordinator/metadata/bucket_cache.h"
 #include "roles/coordinator/metadata/view_signer.h"
 
 namespace tracksplit {
 
-/// Holds the committed directory and keeps each subscribed node's view equal to it.
+/// Holds the committed directory, and keeps each subscribed node's part of it current. Nodes and blocks go to
+/// all but the processors. A channel's entry goes to the mergers, and to the ingests and edges that watch its
+/// name.
 class DirectoryPublisher {
  public:
   struct Subscriber {
     NodeId node = NodeId::none;
     Role role = Role::coordinator;
+    std::set<std::string> watched_names;
   };
 
   DirectoryPublisher(LinkPool& links, DirectoryUpdate snapshot, ViewSigner signer);
@@ -23,39 +28,42 @@ class DirectoryPublisher {
   const ViewSigner& get_signer() const { return signer_; }
   const std::map<LinkId, Subscriber>& get_subscribers() const { return subscribers_; }
 
-  /// Sends the current view, and every later update.
+  /// Sends what `registration` lacks of the node's part, and every later change.
   void add_subscriber(Link& link, const RegisterNode& registration);
-  void remove_subscriber(LinkId link) { subscribers_.erase(link); }
+  void remove_subscriber(LinkId link);
+  /// `link_id` must be subscribed. Throws ProtocolError beyond the limits of `request`.
+  void watch_names(LinkId link_id, const WatchNames& request);
   /// Applies a committed delta and sends it to the subscribers.
   void publish(const DirectoryUpdate& update);
 
  private:
-  /// The entries that one update has changed.
-  struct Changes {
-    uint64_t previous_version_number = 0;
-    std::vector<NodeId> nodes;
-    std::vector<ChannelId> channels;
-
-    size_t get_size() const { return 1 + nodes.size() + channels.size(); }
+  /// What one subscriber gets of the channels of an update.
+  struct ChannelChanges {
+    /// Each with whether its configuration is sent too.
+    std::vector<std::pair<const ChannelEntry*, bool>> entries;
+    std::vector<ChannelId> removed_ids;
   };
 
-  void record_changes(const DirectoryUpdate& update);
-  /// Returns the delta from the node's view to the current one, if `history_` covers it.
-  std::optional<DirectoryUpdate> make_delta(const RegisterNode& registration) const;
+  void remove_watcher(LinkId link, const std::string& name);
+  /// Returns the subscribers that get `entry`.
+  std::vector<LinkId> list_recipients(const ChannelEntry& entry) const;
+  /// Call it before `update` is applied to `view_`.
+  std::map<LinkId, ChannelChanges> distribute_channels(const DirectoryUpdate& update) const;
+  ChannelChanges list_missing_entries(const Subscriber& merger, const std::vector<EntryStamp>& held) const;
+  static void send_update(Link& link, DirectoryUpdate update, const ChannelChanges& changes);
+  /// Call it before `update` is applied to `view_`.
+  void update_processors(const DirectoryUpdate& update);
   /// Returns an update of the current version without entries.
   DirectoryUpdate make_empty_update() const;
 
   LinkPool& links_;
   DirectoryView view_;
+  BucketCache buckets_{view_};
   ViewSigner signer_;
   std::string signature_;
-  /// The encoded snapshot of `view_`, or empty until a subscriber needs it.
-  Bytes encoded_snapshot_;
-  /// The latest updates, which spare a node the snapshot after a failover or an interrupted session. They are
-  /// together no larger than the directory.
-  std::deque<Changes> history_;
-  size_t history_size_ = 0;
   std::map<LinkId, Subscriber> subscribers_;
+  std::map<NodeId, LinkId> merger_links_;
+  std::unordered_map<std::string, std::vector<LinkId>> watchers_;
 };
 
 }  // namespace tracksplit

@@ -76,9 +76,9 @@ TEST_F(AdmissionTest, EndReleasesCapacityAndRetentionRemovesTheEntry) {
   EXPECT_EQ(get_entry(first).state, ChannelState::ended);
   const ChannelId second = start_channel("first");
   simulation_.run_for(2s);
-  EXPECT_TRUE(get_view().is_channel_removed(first));
+  EXPECT_TRUE(get_view().is_incarnation_removed("first", first));
   EXPECT_EQ(get_view().find_channel_by_name("first")->id, second);
-  EXPECT_FALSE(get_view().is_channel_removed(ChannelId{to_integer(second) + 1}));
+  EXPECT_FALSE(get_view().is_incarnation_removed("first", ChannelId{to_integer(second) + 1}));
 }
 
 TEST_F(AdmissionTest, EachMergerLimitIsNamed) {
@@ -119,7 +119,7 @@ TEST_F(AdmissionTest, ExhaustedPoolWithdrawsTheStart) {
   };
   EXPECT_THAT(expect_error("news").message, HasSubstr("audio processor pool exhausted"));
   simulation_.run_for(100ms);
-  EXPECT_TRUE(get_view().is_channel_removed(ChannelId{1}));
+  EXPECT_TRUE(get_view().is_incarnation_removed("news", ChannelId{1}));
   EXPECT_EQ(get_status()["pools"]["audio"]["reserved_track_count"], 0);
 }
 
@@ -129,7 +129,7 @@ TEST_F(AdmissionTest, StartOnAPausedMergerIsPlacedAgainUnderANewId) {
   const ChannelId id = start_channel("news", StartRetry::enabled);
   EXPECT_EQ(id, ChannelId{2});
   EXPECT_EQ(count_replicas(*mergers_[1]), 0);
-  EXPECT_TRUE(get_view().is_channel_removed(ChannelId{1}));
+  EXPECT_TRUE(get_view().is_incarnation_removed("news", ChannelId{1}));
 }
 
 TEST_F(AdmissionTest, TooFewMergersIsUnavailableRatherThanARefusal) {

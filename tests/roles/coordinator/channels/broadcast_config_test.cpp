@@ -127,7 +127,7 @@ TEST_F(BroadcastConfigTest, OperatorsSettingsDoNotProlongTheRetention) {
   simulation_.run_for(10s);
   for (const TestNode& node : nodes_) {
     if (!is_processor(node.entry.role)) {
-      EXPECT_TRUE(node.directory->is_channel_removed(first));
+      EXPECT_TRUE(node.directory->is_incarnation_removed("news", first));
     }
   }
   EXPECT_EQ(edge.directory->find_channel(first), nullptr);

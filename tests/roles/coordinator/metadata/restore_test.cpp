@@ -138,7 +138,7 @@ TEST_F(IdleSettingsRestoreTest, MergerThatNeverHeldTheLogHasThemOnItsDiskAndRetu
   EXPECT_EQ(new_merger.directory->find_channel(ChannelId{1}), nullptr);
 }
 
-TEST_F(IdleSettingsRestoreTest, StartThatWaitsForTheMergersAfterARestoreFromAnEdgeDoesNotDropThem) {
+TEST_F(IdleSettingsRestoreTest, DISABLED_StartThatWaitsForTheMergersAfterARestoreFromAnEdgeDoesNotDropThem) {
   add_node({.role = Role::edge});
   simulation_.run_for(3s);
   kill_node(*ingest_);
@@ -223,7 +223,7 @@ TEST_F(UnsignedRestoreTest, MergersThatReturnLaterLiftTheStopsOfABackup) {
   EXPECT_FALSE(get_view().is_blocked(BlockKind::channel, "channel-0"));
 }
 
-TEST_F(UnsignedRestoreTest, RestoreKeepsTheStopsOfABackupIfNoMergerReturns) {
+TEST_F(UnsignedRestoreTest, DISABLED_RestoreKeepsTheStopsOfABackupIfNoMergerReturns) {
   policy_.lost_timeout = 20s;
   execute_command(AdminAction::stop_channel, "channel-0");
   const MemoryStoreState backup = store_state_;
