@@ -5,10 +5,12 @@
 #include <algorithm>
 
 #include "base/core/checksum.h"
+#include "client/cue_ring.h"
 #include "client/reconnecting_connection.h"
 #include "client/unit_ring.h"
 #include "client/unit_window.h"
 #include "protocol/client/backup_messages.h"
+#include "protocol/client/cue_messages.h"
 
 namespace tracksplit {
 namespace {
@@ -17,6 +19,7 @@ namespace {
 constexpr Duration heartbeat_interval = default_timing.close_timeout;
 /// Bounds the buffer when payloads are tiny.
 constexpr size_t max_buffered_unit_count = size_t{1} << 18;
+constexpr size_t max_open_cue_count = 64;
 
 }  // namespace
 
@@ -43,6 +46,16 @@ class Publisher::Impl {
     unit.checksum = compute_checksum(unit.payload);
     if (is_streaming_) send_unit(unit);
     window_.push(std::move(unit));
+    return true;
+  }
+
+  bool publish_cue(Cue cue) {
+    if (is_end_requested_ || is_finished_ || cue.data.size() > max_cue_size ||
+        open_cues_.size() >= max_open_cue_count)
+      return false;
+    if (cue.id == 0) cue.id = runtime_.generate_random();
+    if (is_streaming_) connection_.send(PublishCue{cue});
+    open_cues_.push_back(std::move(cue));
     return true;
   }
 
@@ -73,6 +86,7 @@ class Publisher::Impl {
   struct Notifications {
     std::optional<std::string> accepted_address;
     std::vector<Outcome> outcomes;
+    std::optional<PublishCueOutcome> cue_outcome;
     std::optional<Error> interruption;
     std::optional<ChannelSuspension> suspension;
     bool is_waiting = false;
@@ -93,7 +107,9 @@ class Publisher::Impl {
                                             : options_.token,
                                .session = session_,
                                .acknowledged_timestamps = acknowledged_timestamps_,
-                               .settled = settled_});
+                               .settled = settled_,
+                               .keeps_cues = true});
+    for (const Cue& cue : kept_cues_.get_cues()) server.send(PublishKeptCue{cue});
   }
 
   void send_unit(const Unit& unit) {
@@ -105,7 +121,7 @@ class Publisher::Impl {
     // This frame may have made a hedge the current connection, which gets no unit before its acceptance.
     if (!connection_.is_accepted()) is_streaming_ = false;
     dispatch_frame<PublishAck, PublishAccepted, PublishWaiting, AwaitedIncarnation, PublishDelayed,
-                   PublishTerm, PublishReplayRequest, ChannelSuspension, PublishRetention>(
+                   PublishTerm, PublishReplayRequest, ChannelSuspension, PublishRetention, PublishCueOutcome>(
         frame, [this](const auto& message) { handle_message(message); });
     notify_handler();
   }
@@ -121,6 +137,16 @@ class Publisher::Impl {
     for (StampedUnit& stamped : ring_.list_units(request))
       connection_.send(PublishReplayUnit{std::move(stamped.unit)});
     connection_.send(ring_.get_summary());
+  }
+
+  void handle_message(const PublishCueOutcome& outcome) {
+    if (const auto open = std::ranges::find(open_cues_, outcome.cue.id, &Cue::id); open != open_cues_.end()) {
+      open_cues_.erase(open);
+      notifications_.cue_outcome = outcome;
+    }
+    if (!outcome.refusal.empty()) return;
+    kept_cues_.add_cue(outcome.cue, std::max(acknowledged_timestamps_.video, acknowledged_timestamps_.audio));
+    connection_.send(PublishKeptCue{outcome.cue});
   }
 
   void handle_message(const PublishRetention& retention) {
@@ -158,6 +184,7 @@ class Publisher::Impl {
     apply_progress(accepted.progress);
     if (is_finished_) return;
     is_streaming_ = true;
+    for (const Cue& cue : open_cues_) connection_.send(PublishCue{cue});
     window_.for_each([this](const Unit& unit) { send_unit(unit); });
     if (is_end_requested_) connection_.send(PublishEnd{});
   }
@@ -264,6 +291,8 @@ class Publisher::Impl {
     }
     for (const auto& [unit, outcome, reason] : events.outcomes)
       call(handlers->on_outcome, unit, outcome, reason);
+    if (events.cue_outcome)
+      call(handlers->on_cue_outcome, events.cue_outcome->cue, events.cue_outcome->refusal);
     if (events.suspension) call(handlers->on_suspension, *events.suspension);
     if (events.interruption) call(handlers->on_interrupted, *events.interruption);
     if (events.is_finished) call(handlers->on_finished, events.final_error);
@@ -281,6 +310,8 @@ class Publisher::Impl {
 
   UnitWindow window_;
   UnitRing ring_;
+  std::vector<Cue> open_cues_;
+  CueRing kept_cues_;
   PerSource<uint64_t> next_sequence_;
   /// No merger can have a unit from here on.
   PerSource<uint64_t> first_unsent_sequence_;
@@ -309,6 +340,7 @@ void Publisher::set_addresses(std::vector<std::string> addresses) {
 }
 void Publisher::report_new_input() { impl_->report_new_input(); }
 bool Publisher::publish(Unit unit) { return impl_->publish(std::move(unit)); }
+bool Publisher::publish_cue(Cue cue) { return impl_->publish_cue(std::move(cue)); }
 void Publisher::finish() { impl_->request_end(); }
 void Publisher::reconnect_after(Duration delay) { impl_->reconnect_after(delay); }
 size_t Publisher::get_retained_size() const { return impl_->get_retained_size(); }

@@ -47,6 +47,9 @@ class Publisher {
     /// After on_waiting, runs repeatedly while nothing shows that the source of the other publisher still
     /// runs.
     std::function<void()> on_delayed;
+    /// For each cue of publish_cue, with its timestamp on the channel's timeline. It is durable unless there
+    /// is a `refusal`.
+    std::function<void(const Cue& cue, const std::string& refusal)> on_cue_outcome;
   };
 
   Publisher(Runtime& runtime, PublisherOptions options, Handlers handlers);
@@ -55,6 +58,10 @@ class Publisher {
   /// Queues `unit`, filling in its sequence (from 0 per source) and checksum. Returns false, and consumes no
   /// sequence number, if the buffer is full or the stream has finished.
   [[nodiscard]] bool publish(Unit unit);
+  /// Queues a cue for the first frame from its timestamp on, which is on the timeline of the units. Call it
+  /// before publishing that frame. An id of zero is replaced by a random one. Returns false if the cue
+  /// exceeds max_cue_size, too many have no outcome, or the stream has finished.
+  [[nodiscard]] bool publish_cue(Cue cue);
   /// A waiting backup has new frames. That lets it replace a publisher that only repeats a picture.
   void report_new_input();
   /// Ends the stream after the queued units.

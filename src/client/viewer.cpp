@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/core/lifetime.h"
+#include "client/cue_receiver.h"
 #include "client/lag_estimator.h"
 #include "client/loss_filter.h"
 #include "client/reconnecting_connection.h"
@@ -63,16 +64,17 @@ class Viewer::Impl {
   // Each path calls the application last, because a handler may destroy the viewer.
   void handle_frame(const Frame& frame) {
     dispatch_frame<Bundle, WatchAccepted, UnitsLost, WatchEnded, ChannelSuspension, RenditionChange,
-                   BundlesSkipped>(frame, [this](const auto& message) { handle_message(message); });
+                   BundlesSkipped, BundleCues, TimelineUpdate>(
+        frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
   }
 
-  void handle_message(const Bundle& bundle) {
+  void handle_message(Bundle&& bundle) {
     if (!connection_.is_accepted()) return reject_server("received a bundle before WatchAccepted");
     if (bundle.index != next_index_) {
       return reject_server(fmt::format("received bundle index={}, expected {}", bundle.index, next_index_));
     }
     UnitsLost loss = std::exchange(next_loss_, {});
-    if (next_index_++ < options_.cursor->next_bundle) return;
+    if (next_index_++ < options_.cursor->next_bundle) return cues_.skip_bundle();
     const bool is_first_of_connection = !std::exchange(has_connection_delivered_, true);
     if (decoder_rendition_ != connection_rendition_ && has_decoder_state_ &&
         connection_rendition_ != audio_only_rendition && !bundle.video.is_independent()) {
@@ -97,6 +99,7 @@ class Viewer::Impl {
       lag_.add_bundle(runtime_.now(), bundle.video.frames.back().unit.timestamp);
       connection_.set_lag_allowance(lag_.get_allowance());
     }
+    cues_.complete_bundle(bundle);
     if (report_loss(loss) && handlers_.on_bundle) handlers_.on_bundle(bundle);
   }
 
@@ -186,6 +189,8 @@ class Viewer::Impl {
   }
 
   void handle_message(const UnitsLost& loss) { next_loss_ = loss; }
+  void handle_message(const BundleCues& message) { cues_.handle_message(message); }
+  void handle_message(const TimelineUpdate& message) { cues_.handle_message(message); }
 
   void handle_message(const ChannelSuspension& suspension) {
     is_suspended_ = !suspension.reason.empty();
@@ -231,6 +236,7 @@ class Viewer::Impl {
   ReconnectingConnection connection_;
   LagEstimator lag_;
   LossFilter losses_;
+  CueReceiver cues_;
   /// The last delivered frame, packet and caption of the incarnation.
   std::array<TrackEnd, 3> track_ends_;
   /// By address, of the requests since the last acceptance.

@@ -31,7 +31,8 @@ class Viewer {
     /// After every WatchAccepted. A new incarnation follows a takeover: its indexes are unrelated, its
     /// timestamps continue, and its first frame needs no earlier bundle.
     std::function<void(const WatchAccepted& accepted, const std::string& address)> on_accepted;
-    /// Payload checksums are left to the application.
+    /// Payload checksums are left to the application. Each cue is in one bundle, and the first bundle of a
+    /// connection has the `timeline` with the current ones.
     std::function<void(const Bundle& bundle)> on_bundle;
     /// An accepted connection was lost or a request was refused; the viewer tries again.
     std::function<void(const Error& cause)> on_interrupted;

@@ -4,6 +4,7 @@
 
 #include "base/net/frame_splitter.h"
 #include "protocol/peer/control_messages.h"
+#include "protocol/peer/cue_messages.h"
 #include "protocol/peer/lease_messages.h"
 #include "protocol/peer/replay_messages.h"
 #include "protocol/peer/replication_messages.h"
@@ -31,6 +32,8 @@ bool may_send(Role role, MessageType type) {
     case ReplayOffer::type:
     case ReplayUnit::type:
     case ReplayEnd::type:
+    case InputCue::type:
+    case ReplayCues::type:
       return role == Role::ingest;
     case Subscribe::type:
       return role == Role::edge;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "app/admin/channel_creation.h"
+#include "app/admin/cue_request.h"
 #include "app/admin/event_json.h"
 #include "app/admin/list_query.h"
 #include "app/admin/token_request.h"
@@ -104,6 +105,13 @@ std::optional<AdminCall> route_channel_request(const Route& route, const HttpReq
                      [name = route.name](ClusterClient& cluster, const Handler& on_result) {
                        cluster.inspect_channel(name, on_result);
                      }};
+  }
+  if (route.pattern == "POST /v1/channels/{name}/metadata") {
+    return AdminCall{
+        Permission::channels, route.name,
+        [cue = parse_cue_request(route.name, json::parse(request.body, nullptr, false),
+                                 request.get_header("idempotency-key"))](
+            ClusterClient& cluster, const Handler& on_result) { cluster.submit_cue(cue, on_result); }};
   }
   const std::map<std::string_view, AdminAction> actions{
       {"DELETE /v1/channels/{name}", AdminAction::stop_channel},

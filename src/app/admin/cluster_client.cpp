@@ -5,6 +5,7 @@
 #include "adapters/directory/control_link.h"
 #include "adapters/links/status_query.h"
 #include "app/admin/channel_diagnosis.h"
+#include "app/admin/cue_request.h"
 #include "app/admin/event_json.h"
 #include "base/core/timing.h"
 
@@ -178,6 +179,23 @@ void ClusterClient::drain_node(const std::string& name, bool is_forced, const Ha
 
 void ClusterClient::execute_request(const AdminRequest& request, const Handler& on_result) {
   send_request(request, on_result);
+}
+
+void ClusterClient::submit_cue(const SubmitCue& request, const Handler& on_result) {
+  const auto locate_publisher = [this, name = request.channel](const CueSubmission::ReplyHandler& on_reply) {
+    send_request(AdminRequest{AdminAction::locate_publisher, name}, [on_reply](const AdminResult& result) {
+      on_reply(
+          {result.outcome, result.body.value(result.outcome == AdminOutcome::ok ? "message" : "error", "")});
+    });
+  };
+  const auto submission = cue_submissions_.emplace(cue_submissions_.end());
+  *submission = std::make_unique<CueSubmission>(
+      runtime_, request, locate_publisher, [=, this](const AdminReply& reply) {
+        cue_submissions_.erase(submission);
+        on_result(reply.outcome == AdminOutcome::ok
+                      ? AdminResult{.body = describe_confirmed_cue(request, reply.message)}
+                      : make_admin_error(reply.outcome, reply.message));
+      });
 }
 
 void ClusterClient::access_resource(const ResourceRequest& request, const Handler& on_result) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "adapters/links/cue_submission.h"
 #include "app/admin/coordinator_connections.h"
 #include "protocol/peer/control_messages.h"
 #include "protocol/peer/resource_messages.h"
@@ -44,6 +45,8 @@ class ClusterClient {
   void inspect_channel(const std::string& name, const Handler& on_result);
   /// `message`, once the effect is committed.
   void execute_request(const AdminRequest& request, const Handler& on_result);
+  /// `id` and `at_us`, once the cue is durable.
+  void submit_cue(const SubmitCue& request, const Handler& on_result);
   /// The document, once the effect is committed.
   void access_resource(const ResourceRequest& request, const Handler& on_result);
   /// With a `max_count` of zero, it joins all pages.
@@ -85,6 +88,7 @@ class ClusterClient {
   std::map<std::string, nlohmann::json> coordinator_names_;
   std::list<Operation> operations_;
   CoordinatorConnections connections_{runtime_};
+  std::list<std::unique_ptr<CueSubmission>> cue_submissions_;
 };
 
 }  // namespace tracksplit

@@ -2,6 +2,7 @@
 
 #include "app/admin/admin_text.h"
 #include "app/admin/channel_creation.h"
+#include "app/admin/cue_request.h"
 #include "app/cli/admin_operation.h"
 #include "app/cli/client_security.h"
 #include "app/cli/commands.h"
@@ -71,6 +72,26 @@ void add_set_command(CLI::App& parent) {
       ->required();
 }
 
+void add_metadata_command(CLI::App& parent) {
+  const auto body = std::make_shared<json>();
+  CLI::App& command = add_operation(
+      parent, "metadata", "Send viewers a cue, such as a product card, with the next frame", "Channel name",
+      [body](ClusterClient& client, const std::string& name, const auto& on_result) {
+        client.submit_cue(parse_cue_request(name, *body), on_result);
+      },
+      [](const json& cue) {
+        return fmt::format("cue {} is logged at_us={}\n", cue.value("id", ""), cue.at("at_us").dump());
+      });
+  command
+      .add_option_function<std::string>(
+          "data", [body](const std::string& text) { (*body)["data"] = json::parse(text, nullptr, false); },
+          "JSON object of at most 2048 bytes")
+      ->required();
+  add_body_option<int64_t>(command, body, "--at-us", "The frame's timestamp on the channel's timeline");
+  add_body_option<int64_t>(command, body, "--delay-ms", "Choose the frame this long after the next one");
+  add_body_option<std::string>(command, body, "--idempotency-key", "A repeated key logs no second cue");
+}
+
 void add_priority_command(CLI::App& parent) {
   const auto request = std::make_shared<AdminRequest>(AdminRequest{AdminAction::set_priority});
   CLI::App& command = add_operation(
@@ -106,6 +127,7 @@ void add_channel_command(CLI::App& app) {
                 "Channel name", &ClusterClient::inspect_channel, format_channel_detail);
   add_create_command(channel);
   add_set_command(channel);
+  add_metadata_command(channel);
   add_priority_command(channel);
   add_operation(channel, "end", "End a channel's stream; viewers watch it to its end, and it may start again",
                 "Channel name", make_action(AdminAction::end_channel), format_message);

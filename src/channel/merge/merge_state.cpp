@@ -56,6 +56,7 @@ MergeState::MergeState(const ChannelConfig& config, LogIndex first_index, LogInd
       outputs_(config, std::move(snapshot.outputs)),
       leases_(std::move(snapshot.leases)),
       takeovers_(std::move(snapshot.takeovers)),
+      cues_(std::move(snapshot.cues)),
       next_index_(first_index),
       checkpoint_index_(checkpoint_index),
       checkpoint_bundle_(outputs_.get_slowest_bundle()) {
@@ -97,6 +98,8 @@ void MergeState::apply_record(const Record& record, std::vector<Release>& releas
         [&]<class Type>(const Type& value) {
           if constexpr (requires { takeovers_.apply_record(value); }) takeovers_.apply_record(value);
           if constexpr (std::is_same_v<Type, LossRecord>) outputs_.add_losses(value.ranges);
+          if constexpr (std::is_same_v<Type, CueRecord>) cues_.add_cue(value.cue);
+          if constexpr (std::is_same_v<Type, UnitRecord>) cues_.add_unit(value, input_);
           if constexpr (requires { input_.apply_record(value); }) {
             input_.apply_record(value);
           } else if constexpr (std::is_same_v<Type, GrantRecord>) {
@@ -127,7 +130,11 @@ void MergeState::apply_record(const Record& record, std::vector<Release>& releas
   }
 
   const BundleIndex slowest_bundle = outputs_.get_slowest_bundle();
+  const size_t previous_count = releases.size();
   outputs_.release_bundles(buffers_, releases);
+  for (Release& release : std::span(releases).subspan(previous_count)) {
+    if (auto* video = std::get_if<VideoRelease>(&release)) cues_.complete_release(*video, input_);
+  }
   if (outputs_.get_slowest_bundle() != slowest_bundle) drop_released_units();
 }
 
@@ -198,8 +205,11 @@ CheckpointRecord MergeState::create_checkpoint(LogIndex commit_index) const {
                               .output_time = input_.to_retention_time(get_outputs().slowest_time),
                               .commit_index = commit_index,
                               .has_stream_end = input_.is_ended};
-  ChannelSnapshot snapshot{
-      .input = input_, .outputs = get_outputs(), .leases = leases_, .takeovers = takeovers_};
+  ChannelSnapshot snapshot{.input = input_,
+                           .outputs = get_outputs(),
+                           .leases = leases_,
+                           .takeovers = takeovers_,
+                           .cues = cues_.get_progress()};
   for (const Source source : all_sources) {
     const auto& units = buffers_.get_units()[source];
     const Position first = units.get_first();

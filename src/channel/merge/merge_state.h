@@ -1,5 +1,6 @@
 #pragma once
 
+#include "channel/merge/cue_schedule.h"
 #include "channel/merge/frame_loader.h"
 #include "channel/merge/output_merger.h"
 
@@ -42,6 +43,7 @@ struct ChannelSnapshot {
   /// A RetainedFrameRecord has repeated one of the buffered frames.
   bool has_retained_frames = false;
   TakeoverHistory takeovers;
+  CueProgress cues;
 };
 
 /// The deterministic state machine of a channel log: entries in, bundles out. Every replica that applies the
@@ -65,6 +67,7 @@ class MergeState {
   const TrackBuffers& get_buffers() const { return buffers_; }
   const OutputProgress& get_outputs() const { return outputs_.get_progress(); }
   const TakeoverHistory& get_takeovers() const { return takeovers_; }
+  const CueSchedule& get_cues() const { return cues_; }
   const TrackLease& get_lease(TrackIndex track) const { return leases_[track]; }
 
   void prefetch_members() const {
@@ -95,6 +98,7 @@ class MergeState {
   OutputMerger outputs_;
   std::vector<TrackLease> leases_;
   TakeoverHistory takeovers_;
+  CueSchedule cues_;
   LogIndex next_index_;
   LogIndex checkpoint_index_;
   BundleIndex checkpoint_bundle_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <variant>
 
 #include "channel/merge/input_state.h"
@@ -25,6 +26,9 @@ struct VideoRelease {
   std::vector<LostRange> losses;
   /// See OutputMerger::request_references.
   BundleVideo references;
+  std::vector<Cue> cues;
+  /// Before `cues`. CueSchedule sets both.
+  std::shared_ptr<const TimelineState> timeline;
 };
 
 struct AudioRelease {

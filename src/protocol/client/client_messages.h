@@ -3,6 +3,7 @@
 // The public protocol of publishers and viewers, specified in docs/integrating/protocol.md.
 
 #include "base/core/bundle.h"
+#include "base/core/cue.h"
 #include "base/core/generation.h"
 #include "base/core/rendition_index.h"
 #include "base/wire/error_message.h"
@@ -75,6 +76,8 @@ struct PublishRequest {
   PerSource<std::optional<SourceTime>> acknowledged_timestamps;
   /// Set by a publisher that understands the messages in replay_messages.h.
   std::optional<SettledInput> settled;
+  /// The publisher answers each confirmed PublishCueOutcome with PublishKeptCue.
+  bool keeps_cues = false;
 };
 
 enum class RejectReason : uint8_t {
@@ -233,9 +236,15 @@ struct WatchAccepted {
 
 struct Bundle {
   static constexpr MessageType type = 22;
+  static constexpr size_t base_field_count = 3;
   BundleIndex index = 0;
   BundleAudio audio;
   BundleVideo video;
+  /// An edge sends these two in messages before the bundle (cue_messages.h), and the receiver moves them
+  /// here.
+  std::vector<Cue> cues;
+  /// Set only where TimelineUpdate precedes the bundle.
+  std::optional<TimelineState> timeline;
 
   bool operator==(const Bundle&) const = default;
 };

@@ -94,6 +94,22 @@ struct EndedAudience {
   uint32_t viewer_count = 0;
 };
 
+/// What an edge has learned of one channel's HTTP viewers since its previous report.
+struct PlaybackActivity {
+  std::string channel;
+  /// The media time of the HLS video that the edge has served.
+  Duration hls_served_time{};
+  // The rest are sums over the reports of players.
+  Duration watch_time{};
+  Duration hls_watch_time{};
+  uint32_t start_count = 0;
+  Duration startup_time{};
+  uint32_t freeze_count = 0;
+  Duration freeze_time{};
+  uint32_t delay_count = 0;
+  Duration delay{};
+};
+
 /// Sent every activity_report_interval.
 struct ReportActivity {
   static constexpr MessageType type = 230;
@@ -110,6 +126,8 @@ struct ReportActivity {
   std::vector<EndedAudience> ended_audiences;
   /// Counts this process's reports with moves or refusals; zero in other reports.
   uint64_t serial = 0;
+  /// Edges only.
+  std::vector<PlaybackActivity> playbacks;
 };
 
 /// Follows a registration, for each recent ReportActivity that the previous coordinator may not have stored.

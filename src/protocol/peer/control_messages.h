@@ -243,7 +243,9 @@ enum class AdminAction : uint8_t {
   set_parameters,
   /// Changes nothing. Its outcome is `conflict` if `name` or `key_id` is revoked.
   check_credential,
-  set_priority
+  set_priority,
+  /// Changes nothing. The reply's message is the peer address of the ingest that has the channel's publisher.
+  locate_publisher
 };
 
 /// An operator's request to the active coordinator, on a link of its own.

@@ -233,6 +233,9 @@ struct VideoPartOf {
   std::optional<SentArrival> arrival;
   /// The lost ranges that start at or before this bundle, and that no earlier bundle has named.
   std::vector<LostRange> losses;
+  std::vector<Cue> cues;
+  /// See TimelineAnnouncer.
+  std::optional<TimelineState> timeline;
   Body body;
 };
 using VideoPart = VideoPartOf<BundleVideo>;

@@ -207,13 +207,19 @@ struct TimelineConfirmationRecord {
   SourceTime skip_end;
 };
 
+/// Precedes the UnitRecord of the cue's frame, unless a replay has delivered the cue after that frame.
+struct CueRecord {
+  Cue cue;
+};
+
 /// The order of alternatives is part of the stored format: add new ones at the end. A record of a later
 /// release is stored and replicated, and has no effect.
-using Record = std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord,
-                            TimestampOffsetRecord, UnitRecord, RejectionRecord, GapRecord, GrantRecord,
-                            DecisionRecord, EndRecord, BarrierRecord, UnknownAlternative, CandidateRecord,
-                            SuspensionRecord, PauseRecord, RetainedFrameRecord, VideoRestartRecord,
-                            ArrivalRecord, GenerationRecord, LossRecord, TimelineConfirmationRecord>;
+using Record =
+    std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord, TimestampOffsetRecord,
+                 UnitRecord, RejectionRecord, GapRecord, GrantRecord, DecisionRecord, EndRecord,
+                 BarrierRecord, UnknownAlternative, CandidateRecord, SuspensionRecord, PauseRecord,
+                 RetainedFrameRecord, VideoRestartRecord, ArrivalRecord, GenerationRecord, LossRecord,
+                 TimelineConfirmationRecord, CueRecord>;
 
 struct LogEntry {
   Term term{};

@@ -498,6 +498,8 @@ void ActiveCoordinator::handle_admin_request(Link& link, const AdminRequest& req
       return parameter_changes_.start_change(request, send_reply);
     case AdminAction::check_credential:
       return send_reply(check_credential(state_, {.token_id = request.name, .key_id = request.key_id}));
+    case AdminAction::locate_publisher:
+      return send_reply(monitor_.get_channels().locate_publisher(request.name));
     case AdminAction::drain_node:
     case AdminAction::remove_node:
       if (auto reply = change_node(link.get_id(), request)) send_reply(std::move(*reply));

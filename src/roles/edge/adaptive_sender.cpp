@@ -118,6 +118,10 @@ void AdaptiveSender::lower_target(RenditionIndex target) {
 void AdaptiveSender::skip_to_live(const BundleCache& cache, BundleIndex& next_bundle, BundleIndex end) {
   const BundleIndex index = cache.find_keyframe(target_, {next_bundle, end}).value_or(next_bundle);
   if (index == next_bundle) return;
+  SharedFrames metadata;
+  for (BundleIndex skipped = next_bundle; skipped < index; ++skipped)
+    cache.get_entry(skipped).metadata.append_messages(metadata, protocol_, 0);
+  for (const Bytes& slice : metadata.slices) connection_.send_encoded(slice);
   send_to_viewer(connection_, protocol_, BundlesSkipped{next_bundle, index});
   counters_.skipped_bundle_count += index - std::exchange(next_bundle, index);
   needs_keyframe_ = true;

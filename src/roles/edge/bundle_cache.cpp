@@ -90,6 +90,7 @@ bool BundleCache::add_video(const EncodedVideoPart& part, const BundleArrival& a
   }
   Entry entry{.is_join_point = part.is_join_point,
               .losses = part.losses,
+              .metadata = timeline_.add_part(part),
               .frame_prefixes = std::vector<Bytes>(outputs_.size())};
   split_video(entry, part);
   schedule_.add_bundle(arrival, now);
@@ -212,8 +213,7 @@ SharedFramesPointer BundleCache::collect_frames(size_t output_index, BundleRange
   for (BundleIndex index = range.first; index < range.end; ++index) {
     const Entry& entry = get_entry(index);
     const Bytes& video = entry.get_video(rendition);
-    if (!entry.losses.empty())
-      frames->append(encode_for_viewer(ViewerProtocol::native, UnitsLost{entry.losses}));
+    append_notices(*frames, ViewerProtocol::native, index);
     frames->append(&video == &entry.video
                        ? entry.frame_prefixes[output_index]
                        : encode_frame_prefix(index, entry.get_audio(output_index), video.size()));
@@ -246,13 +246,15 @@ Bundle BundleCache::edit_bundle(size_t output_index, BundleIndex index, Renditio
   return bundle;
 }
 
-UnitsLost BundleCache::list_losses(BundleIndex index, const BundleEdit& edit) const {
+void BundleCache::append_notices(SharedFrames& frames, ViewerProtocol protocol, BundleIndex index,
+                                 const BundleEdit& edit) const {
   const Entry& entry = get_entry(index);
   UnitsLost loss{entry.losses};
   if (edit.video == BundleEdit::Video::lost)
     loss.ranges.push_back(
         {Source::video, *entry.frame_timestamp, *entry.frame_timestamp + entry.frame_duration});
-  return loss;
+  if (!loss.ranges.empty()) frames.append(encode_for_viewer(protocol, loss));
+  entry.metadata.append_messages(frames, protocol, edit.removed_cue_count);
 }
 
 EncodedVideoPart BundleCache::make_video_part(BundleIndex index) const {
@@ -260,6 +262,7 @@ EncodedVideoPart BundleCache::make_video_part(BundleIndex index) const {
   return {.index = index,
           .is_join_point = entry.is_join_point,
           .losses = entry.losses,
+          .cues = entry.metadata.cues,
           .body = {entry.get_video(all_renditions)}};
 }
 

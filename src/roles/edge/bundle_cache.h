@@ -8,6 +8,7 @@
 #include "base/net/shared_frames.h"
 #include "protocol/client/client_messages.h"
 #include "protocol/peer/stream_messages.h"
+#include "roles/edge/bundle_metadata.h"
 #include "roles/edge/release_schedule.h"
 
 namespace tracksplit {
@@ -36,6 +37,7 @@ struct BundleEdit {
   /// From the front.
   size_t removed_packet_count = 0;
   size_t removed_caption_count = 0;
+  size_t removed_cue_count = 0;
 
   auto operator<=>(const BundleEdit&) const = default;
 };
@@ -64,6 +66,7 @@ class BundleCache {
     std::optional<SourceTime> frame_timestamp;
     /// Viewers get them before the bundle.
     std::vector<LostRange> losses;
+    BundleMetadata metadata;
     /// The best rendition's encoded BundleVideo, shared by all outputs. Private pictures have been removed.
     Bytes video;
     /// The same with all renditions in each payload, and then each lower rendition. Empty if there is none.
@@ -119,9 +122,10 @@ class BundleCache {
   /// Decodes a bundle that the output has received.
   Bundle edit_bundle(size_t output_index, BundleIndex index, RenditionIndex rendition,
                      const BundleEdit& edit) const;
-  /// Returns the ranges that viewers get before the edited bundle.
-  UnitsLost list_losses(BundleIndex index, const BundleEdit& edit = {}) const;
-  /// Returns the video part that has filled the entry, apart from its stream and its arrival.
+  /// Appends the losses and the metadata that viewers get before the edited bundle.
+  void append_notices(SharedFrames& frames, ViewerProtocol protocol, BundleIndex index,
+                      const BundleEdit& edit = {}) const;
+  /// Returns the video part that has filled the entry, apart from its stream, arrival and timeline.
   EncodedVideoPart make_video_part(BundleIndex index) const;
   /// Returns the timestamps of a viewer that has read the output up to `end`.
   TrackTimestamps find_last_timestamps(size_t output_index, BundleIndex end) const;
@@ -165,6 +169,7 @@ class BundleCache {
   std::deque<Entry> entries_;
   std::vector<Output> outputs_;
   ReleaseSchedule schedule_{first_index_};
+  TimelineFollower timeline_;
   BundleIndex backlog_end_ = 0;
   size_t byte_count_ = 0;
   /// Sums over `entries_`; the first by rendition.

@@ -221,8 +221,7 @@ SharedFramesPointer Feed::collect_edited_frames(ViewerProtocol protocol, size_t 
   if (protocol == ViewerProtocol::browser)
     return result = get_fragments(rendition).convert_edited_bundle(output_index, index, edit);
   auto frames = std::make_shared<SharedFrames>();
-  if (const UnitsLost loss = cache_->list_losses(index, edit); !loss.ranges.empty())
-    frames->append(encode_for_viewer(protocol, loss));
+  cache_->append_notices(*frames, protocol, index, edit);
   frames->append(encode_for_viewer(protocol, cache_->edit_bundle(output_index, index, rendition, edit)));
   return result = frames;
 }

@@ -57,7 +57,8 @@ SharedFramesPointer FragmentCache::collect_frames(size_t output_index, BundleRan
     Entry& entry = entries_[index - first_index_];
     if (entry.video.empty()) convert_video(read_bundle(index, output_index), false, entry);
     if (entry.outputs[output_index].prefix.empty()) convert_audio(index, output_index, entry);
-    append_messages(*frames, entry, output_index, bundles_.list_losses(index), announced_format);
+    bundles_.append_notices(*frames, ViewerProtocol::browser, index);
+    append_messages(*frames, entry, output_index, announced_format);
   }
   return frames;
 }
@@ -74,7 +75,8 @@ SharedFramesPointer FragmentCache::collect_first_frames(size_t output_index, Bun
   }
   if (entry->outputs[output_index].prefix.empty()) convert_audio(index, output_index, *entry);
   auto frames = std::make_shared<SharedFrames>();
-  append_messages(*frames, *entry, output_index, bundles_.list_losses(index), announced_format);
+  bundles_.append_notices(*frames, ViewerProtocol::browser, index);
+  append_messages(*frames, *entry, output_index, announced_format);
   return frames;
 }
 
@@ -86,13 +88,13 @@ SharedFramesPointer FragmentCache::convert_edited_bundle(size_t output_index, Bu
   convert_audio(index, output_index, entry, edit);
   auto frames = std::make_shared<SharedFrames>();
   AnnouncedFormat unknown_format;
-  append_messages(*frames, entry, output_index, bundles_.list_losses(index, edit), unknown_format);
+  bundles_.append_notices(*frames, ViewerProtocol::browser, index, edit);
+  append_messages(*frames, entry, output_index, unknown_format);
   return frames;
 }
 
 void FragmentCache::append_messages(SharedFrames& frames, const Entry& entry, size_t output_index,
-                                    const UnitsLost& loss, AnnouncedFormat& announced_format) {
-  if (!loss.ranges.empty()) frames.append(web_socket::encode_message(loss));
+                                    AnnouncedFormat& announced_format) {
   const Output& output = entry.outputs[output_index];
   for (const Bytes* message : {&entry.filler_header, &entry.filler, &entry.video_header}) {
     if (!message->empty()) frames.append(*message);

@@ -55,7 +55,7 @@ class FragmentCache {
   void add_entry(size_t output_index);
   /// Only a viewer's first bundle of audio alone needs the header of its black frames.
   void convert_video(Bundle bundle, bool is_first, Entry& entry) const;
-  void append_messages(SharedFrames& frames, const Entry& entry, size_t output_index, const UnitsLost& loss,
+  void append_messages(SharedFrames& frames, const Entry& entry, size_t output_index,
                        AnnouncedFormat& announced_format);
   /// `entry` must have its video.
   void convert_audio(BundleIndex index, size_t output_index, Entry& entry, const BundleEdit& edit = {}) const;

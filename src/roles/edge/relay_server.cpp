@@ -1,6 +1,7 @@
 #include "roles/edge/relay_server.h"
 
 #include "adapters/links/sent_arrival.h"
+#include "protocol/peer/timeline_announcer.h"
 
 namespace tracksplit {
 namespace {
@@ -94,6 +95,7 @@ class RelayServer::Subscriber final : public FeedReader {
   void send_video(const BundleCache& cache, BundleIndex index) {
     EncodedVideoPart part = cache.make_video_part(index);
     part.stream = subscription_.stream;
+    part.timeline = timeline_.take_update(*cache.get_entry(index).metadata.timeline);
     if (cache.get_schedule().has_delay())
       part.arrival = make_sent_arrival(server_.feeds_.get_clocks(), cache.get_schedule().get_arrival(index));
     link_.send(part);
@@ -120,6 +122,7 @@ class RelayServer::Subscriber final : public FeedReader {
   Feed& feed_;
   std::unique_ptr<Timer> retry_timer_;
   uint32_t viewer_count_ = 0;
+  TimelineAnnouncer timeline_;
   bool is_suspended_ = false;
   BundleIndex next_video_ = 0;
   /// By output; empty until the subscription is accepted.

@@ -32,9 +32,15 @@ Splice::Splice(const TrackTimestamps& last_timestamps, Decoder decoder)
 BundleEdit Splice::add_bundle(const BundleCache& cache, size_t output_index, BundleIndex index) {
   const BundleCache::Entry& entry = cache.get_entry(index);
   const auto audio = decode<BundleAudio>(entry.get_audio(output_index));
-  const BundleEdit edit{.video = edit_video(cache, index),
-                        .removed_packet_count = count_repeated_units(audio.packets, limits_.packet),
-                        .removed_caption_count = count_repeated_units(audio.captions, limits_.caption)};
+  // A cue travels with the first bundle that reaches its timestamp.
+  const std::optional<SourceTime> cue_limit =
+      entry.frame_timestamp ? limits_.frame : std::max(limits_.frame, limits_.packet);
+  const BundleEdit edit{
+      .video = edit_video(cache, index),
+      .removed_packet_count = count_repeated_units(audio.packets, limits_.packet),
+      .removed_caption_count = count_repeated_units(audio.captions, limits_.caption),
+      .removed_cue_count = static_cast<size_t>(std::ranges::count_if(
+          entry.metadata.cues, [&](const Cue& cue) { return cue.timestamp <= cue_limit; }))};
   // A track without further units is passed once no later bundle can have one up to its limit.
   if (const std::optional<SourceTime> time = find_bundle_time(entry, audio)) {
     if (*time - max_skew > limits_.frame) limits_.frame.reset();
@@ -63,7 +69,8 @@ bool Splice::skip_bundle(const BundleCache& cache, size_t output_index, BundleIn
   const auto audio = decode<BundleAudio>(entry.get_audio(output_index));
   if ((entry.frame_timestamp && edit.video != BundleEdit::Video::removed) ||
       edit.removed_packet_count < audio.packets.size() ||
-      edit.removed_caption_count < audio.captions.size() || std::ranges::any_of(entry.losses, is_missed))
+      edit.removed_caption_count < audio.captions.size() ||
+      edit.removed_cue_count < entry.metadata.cues.size() || std::ranges::any_of(entry.losses, is_missed))
     return false;
   *this = next;
   return true;

@@ -1,6 +1,7 @@
 #include "roles/edge/viewer_writer.h"
 
 #include "protocol/client/browser_messages.h"
+#include "protocol/client/cue_messages.h"
 #include "protocol/peer/packager_messages.h"
 
 namespace tracksplit {
@@ -22,6 +23,7 @@ void ViewerWriter::start_stream(const Feed& feed, Cursor cursor, const std::stri
   if (origin_ == ViewerOrigin::browser) send_channel_description(feed, language);
   if (is_adaptive()) adaptive_sender_->start_stream();
   generation_ = cursor.incarnation;
+  is_timeline_described_ = false;
 }
 
 void ViewerWriter::send_channel_description(const Feed& feed, const std::string& selected_language) {
@@ -71,6 +73,10 @@ bool ViewerWriter::send_bundles(Feed& feed, size_t output_index, BundleIndex& ne
   const BundleIndex end = std::min(feed.get_cache()->get_released_end(output_index),
                                    feed.get_generations().get_shared_end(generation_, output_index));
   if (is_internal() && next_bundle < end) send_feed_description(feed, output_index);
+  if (next_bundle < end && !std::exchange(is_timeline_described_, true)) {
+    const TimelineState& timeline = *feed.get_cache()->get_entry(next_bundle).metadata.timeline;
+    if (timeline != TimelineState{}) send_message(TimelineUpdate{timeline});
+  }
   size_t sent_count = 0;
   if (adaptive_sender_ != nullptr) {
     sent_count = adaptive_sender_->send_bundles(feed, output_index, next_bundle, end, encoder_);

@@ -59,6 +59,8 @@ class ViewerWriter {
   const ViewerOrigin origin_;
   bool is_blocked_ = false;
   bool is_feed_described_ = false;
+  /// Since the latest WatchAccepted.
+  bool is_timeline_described_ = false;
   bool is_suspended_ = false;
   /// Of the latest WatchAccepted.
   ChannelId generation_ = ChannelId::none;

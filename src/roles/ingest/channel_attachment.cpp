@@ -16,6 +16,8 @@ ChannelAttachment::ChannelAttachment(IngestContext& context, ConnectionId owner,
       pacer(context, stream,
             [&writer](const ChannelSuspension& suspension) { writer.send_message(suspension); }),
       monitor(context, stream),
+      cues(context.runtime, stream, *context.histories.get_history(channel, request.session.id), writer,
+           request.keeps_cues),
       context_(context),
       owner_(owner),
       writer_(writer) {
@@ -37,7 +39,9 @@ void ChannelAttachment::open_stream(Link& link) {
   ++context_.counters.stream_open_count;
   const uint64_t counter = ++open_count_ % (uint64_t{1} << stream_counter_bit_count);
   pacer.prepare_leader(link.get_peer());
-  stream.open(link, to_integer(owner_) << stream_counter_bit_count | counter);
+  const uint64_t serial = to_integer(owner_) << stream_counter_bit_count | counter;
+  cues.resend_cues(link, {get_channel(), serial});
+  stream.open(link, serial);
 }
 
 void ChannelAttachment::open_closed_stream() {
@@ -56,8 +60,9 @@ void ChannelAttachment::handle_message(const InputProgress& message) {
   monitor.record_progress();
   const size_t unacknowledged_count = stream.count_unacknowledged_units();
   stream.apply_progress(message);
-  if (stream.count_unacknowledged_units() < unacknowledged_count)
-    context_.leaders.confirm_commit(get_channel());
+  if (stream.count_unacknowledged_units() >= unacknowledged_count) return;
+  context_.leaders.confirm_commit(get_channel());
+  cues.record_acknowledgement();
 }
 
 void ChannelAttachment::handle_message(const InputOccupied& /*message*/) {
@@ -81,6 +86,7 @@ void ChannelAttachment::handle_message(const ReplayFinished& /*message*/) {
 
 void ChannelAttachment::send_unit(Unit unit, const ArrivalStamp& arrival) {
   if (!stream.is_awaiting_progress()) monitor.record_progress();
+  cues.record_unit(unit);
   if (pacer.admit_unit(unit)) {
     stream.send_unit(std::move(unit), arrival);
   } else {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roles/ingest/cue_forwarder.h"
 #include "roles/ingest/outage_monitor.h"
 #include "roles/ingest/publisher_writer.h"
 #include "roles/ingest/replay_relay.h"
@@ -34,6 +35,7 @@ class ChannelAttachment {
   void handle_message(const InputOccupied& message);
   void handle_message(const ReplayRequest& message);
   void handle_message(const ReplayFinished& message);
+  void handle_message(const InputCueOutcome& message) { cues.handle_message(message); }
   void handle_message(const LogBehind& /*message*/) { monitor.record_log_behind(); }
 
   void send_unit(Unit unit, const ArrivalStamp& arrival);
@@ -45,6 +47,7 @@ class ChannelAttachment {
   StreamPacer pacer;
   OutageMonitor monitor;
   ReplayRelay relay{stream};
+  CueForwarder cues;
 
  private:
   IngestContext& context_;

@@ -152,19 +152,22 @@ class Ingest::Impl {
   }
 
   void handle_link_frame(Link& link, const Frame& frame) {
-    if (!link.is_dialed()) return;
+    if (!link.is_dialed()) {
+      if (frame.type == SubmitCue::type) submit_cue(link, decode<SubmitCue>(frame.body));
+      return;
+    }
     const bool is_handled =
-        dispatch_frame<InputProgress, InputOccupied, ReplayRequest, ReplayFinished, LogBehind, CloseStream>(
-            frame, [&]<class Message>(const Message& message) {
-              if constexpr (std::is_same_v<Message, ReplayRequest>) {
-                ++context_.counters.replay_count;
-                if (!message.is_for_publisher) context_.histories.handle_message(link, message);
-              } else if constexpr (std::is_same_v<Message, LogBehind>) {
-                if (message.stream.serial == 0) context_.histories.handle_log_behind(message.stream.channel);
-              }
-              const auto found = publishers_.find(ChannelAttachment::get_stream_owner(message.stream));
-              if (found != publishers_.end()) found->second->handle_leader_message(message);
-            });
+        dispatch_frame<InputProgress, InputOccupied, ReplayRequest, ReplayFinished, LogBehind, CloseStream,
+                       InputCueOutcome>(frame, [&]<class Message>(const Message& message) {
+          if constexpr (std::is_same_v<Message, ReplayRequest>) {
+            ++context_.counters.replay_count;
+            if (!message.is_for_publisher) context_.histories.handle_message(link, message);
+          } else if constexpr (std::is_same_v<Message, LogBehind>) {
+            if (message.stream.serial == 0) context_.histories.handle_log_behind(message.stream.channel);
+          }
+          const auto found = publishers_.find(ChannelAttachment::get_stream_owner(message.stream));
+          if (found != publishers_.end()) found->second->handle_leader_message(message);
+        });
     if (is_handled) return;
     dispatch_frame<MergerLag, MergerCutoff>(frame, [&](const auto& message) {
       if (overload_.handle_message(link.get_peer(), message))
@@ -174,6 +177,22 @@ class Ingest::Impl {
       overload_.handle_message(link.get_peer(), std::move(message));
     });
     leaders_.handle_frame(link, frame);
+  }
+
+  void submit_cue(Link& link, const SubmitCue& request) {
+    if (!link.get_permissions().allows_operator_commands())
+      return link.send(AdminReply{AdminOutcome::invalid_request, "a cue needs the operator's credentials"});
+    CueForwarder* forwarder = nullptr;
+    if (const ChannelEntry* entry = context_.directory.find_channel_by_name(request.channel)) {
+      visit_channel(entry->id, [&](auto& publisher) {
+        if (CueForwarder* found = publisher.find_cue_forwarder()) forwarder = found;
+      });
+    }
+    if (forwarder == nullptr)
+      return link.send(AdminReply{AdminOutcome::unavailable, "no publisher is connected"});
+    forwarder->submit_cue(request, [this, id = link.get_id()](const AdminReply& reply) {
+      if (Link* sender = links_.find(id)) sender->send(reply);
+    });
   }
 
   void update_overload_control() {
@@ -209,12 +228,14 @@ class Ingest::Impl {
   }
 
   void handle_link_up(Link& link) {
-    if (link.is_dialed()) clock_announcer_.handle_link_up(link);
+    if (!link.is_dialed()) return;
+    clock_announcer_.handle_link_up(link);
     overload_.handle_link_up(link.get_peer());
     leaders_.handle_link_up(link);
   }
 
   void handle_link_down(Link& link, LinkLoss loss) {
+    if (!link.is_dialed()) return;
     overload_.handle_link_down(link.get_peer(), loss);
     leaders_.handle_link_down(link, loss);
   }

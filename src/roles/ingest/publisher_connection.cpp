@@ -46,11 +46,12 @@ void PublisherConnection::send(const Message& message) {
 void PublisherConnection::handle_frame(const Frame& frame) {
   last_frame_time_ = context_.runtime.get_observed_time();
   try {
-    const bool is_known =
-        dispatch_frame<PublishUnit, PublishRequest, PublishEnd, Heartbeat, PublishAsWaitingBackup,
-                       PublishAsContinuation, PublishReplayUnit, PublishReplayEnd>(
-            frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
-    if (!is_known) throw ProtocolError("an ingest accepts only the types 2, 10, 12, 14, 15, 17, 42 and 44");
+    const bool is_known = dispatch_frame<PublishUnit, PublishRequest, PublishEnd, Heartbeat,
+                                         PublishAsWaitingBackup, PublishAsContinuation, PublishReplayUnit,
+                                         PublishReplayEnd, PublishCue, PublishKeptCue>(
+        frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
+    if (!is_known)
+      throw ProtocolError("an ingest accepts only the types 2, 10, 12, 14, 15, 17, 42, 44, 47 and 49");
   } catch (const ProtocolError& error) {
     reject_input({.code = ErrorCode::malformed_message,
                   .message = fmt::format("invalid message of type={}: {}", frame.type, error.what())});
@@ -144,6 +145,18 @@ void PublisherConnection::handle_message(PublishReplayEnd&& message) {
   get_relay().forward_end(std::move(message));
 }
 
+void PublisherConnection::handle_message(PublishCue&& message) {
+  if (state_ != State::accepted) throw ProtocolError("received PublishCue before PublishAccepted was sent");
+  attachment_->cues.handle_message(message);
+}
+
+void PublisherConnection::handle_message(PublishKeptCue&& message) {
+  if (state_ == State::awaiting_request) throw ProtocolError("received PublishKeptCue before PublishRequest");
+  if (attachment_) return attachment_->cues.handle_message(message);
+  validate_cue(message.cue);
+  if (early_cues_.size() < max_recent_cue_count) early_cues_.push_back(std::move(message));
+}
+
 void PublisherConnection::handle_message(PublishEnd&&) {
   if (state_ != State::accepted) throw ProtocolError("received PublishEnd before PublishAccepted was sent");
   if (!attachment_->stream.is_end_sent()) attachment_->stream.send_end();
@@ -180,6 +193,7 @@ void PublisherConnection::attach_channel(ChannelId channel) {
   set_state(State::awaiting_leader);
   attachment_.emplace(context_, id_, channel, request_, is_backup(), *writer_);
   if (conflict_) attachment_->stream.mark_as_probe();
+  for (const PublishKeptCue& kept : std::exchange(early_cues_, {})) attachment_->cues.handle_message(kept);
   attachment_->open_closed_stream();
 }
 

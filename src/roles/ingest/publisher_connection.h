@@ -45,6 +45,8 @@ class PublisherConnection {
   void start_drain();
   /// Sends SwitchServer, or returns false if the publisher could not act on it.
   bool advise_switch();
+  /// Null unless the connection publishes its channel.
+  CueForwarder* find_cue_forwarder() { return is_publishing() ? &attachment_->cues : nullptr; }
   bool is_backup() const { return backup_.is_backup(); }
 
   /// Returns nothing unless the connection publishes its channel, or waits for a leader to do so.
@@ -71,6 +73,8 @@ class PublisherConnection {
   void handle_message(PublishEnd&&);
   void handle_message(PublishReplayUnit&& message);
   void handle_message(PublishReplayEnd&& message);
+  void handle_message(PublishCue&& message);
+  void handle_message(PublishKeptCue&& message);
   void handle_message(Heartbeat&&) { can_switch_ |= state_ == State::awaiting_request; }
 
   void handle_reply(const InputProgress& message);
@@ -129,6 +133,8 @@ class PublisherConnection {
   RateEnforcer rates_;
   /// Set from the resolution of the channel until the close.
   std::optional<ChannelAttachment> attachment_;
+  /// They have arrived before the attachment.
+  std::vector<PublishKeptCue> early_cues_;
   ChannelResolver resolver_;
   ReservationRaiser reservation_raiser_;
   std::optional<Error> pending_error_;

@@ -14,8 +14,9 @@ std::shared_ptr<SessionHistory> SessionHistories::get_history(ChannelId channel,
 void SessionHistories::handle_leader(ChannelId channel, Link& link) const {
   for (auto item = sessions_.lower_bound({channel, 0});
        item != sessions_.end() && item->first.first == channel; ++item) {
-    if (!item->second.is_connected())
-      item->second.history->send_offer(link, {channel}, /*has_publisher_ring=*/false);
+    if (item->second.is_connected()) continue;
+    item->second.history->send_cues(link, {channel});
+    item->second.history->send_offer(link, {channel}, /*has_publisher_ring=*/false);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "roles/ingest/session_history.h"
 
+#include "protocol/peer/cue_messages.h"
+
 namespace tracksplit {
 namespace {
 
@@ -67,6 +69,10 @@ void SessionHistory::settle_before(const Unit& unit, Duration timestamp_offset) 
   offer_.settled.term = {};
   offer_.settled.end_sequence[unit.source] = unit.sequence;
   offer_.last_timestamps[unit.source] = unit.timestamp + timestamp_offset - 1us;
+}
+
+void SessionHistory::send_cues(Link& link, const StreamKey& stream) const {
+  if (!cues_.get_cues().empty()) link.send(ReplayCues{stream, cues_.get_cues()});
 }
 
 void SessionHistory::send_offer(Link& link, const StreamKey& stream, bool has_publisher_ring) const {

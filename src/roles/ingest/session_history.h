@@ -3,6 +3,7 @@
 #include <map>
 
 #include "adapters/links/link_pool.h"
+#include "client/cue_ring.h"
 #include "client/unit_ring.h"
 #include "protocol/peer/replay_messages.h"
 
@@ -23,6 +24,12 @@ class SessionHistory {
   /// ones.
   void settle_before(const Unit& unit, Duration timestamp_offset);
 
+  /// Keeps a confirmed cue. Returns false if it has that cue.
+  bool add_cue(const Cue& cue) { return cues_.add_cue(cue, get_last_timestamp()); }
+  const CueRing& get_cues() const { return cues_; }
+
+  /// Call it before send_offer, so that a cue precedes its frame in every log.
+  void send_cues(Link& link, const StreamKey& stream) const;
   /// Does nothing unless some leader has accepted the session.
   void send_offer(Link& link, const StreamKey& stream, bool has_publisher_ring) const;
   void send_replay(Link& link, const ReplayRequest& request) const;
@@ -41,6 +48,7 @@ class SessionHistory {
 
   ReplayOffer offer_;
   UnitRing ring_;
+  CueRing cues_;
   /// By sequence.
   PerSource<std::map<uint64_t, StampedUnit>> abandoned_units_;
   size_t abandoned_byte_count_ = 0;

@@ -207,6 +207,7 @@ bool InputStream::is_successor_waiting() const {
 
 void InputStream::acknowledge_units(LogIndex commit_index, const std::function<bool()>& is_delivery_lagging) {
   timeline_.record_commit(commit_index);
+  cues_.send_committed(publisher_ ? &publisher_->route : nullptr, commit_index);
   if (!publisher_ || !publisher_->progress.has_uncommitted()) return;
   InputProgress common{.stream = publisher_->route.stream,
                        .end_cause = end_cause_,

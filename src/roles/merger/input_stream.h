@@ -1,6 +1,7 @@
 #pragma once
 
 #include "roles/merger/backup_tracker.h"
+#include "roles/merger/cue_logger.h"
 #include "roles/merger/input_replay.h"
 #include "roles/merger/pause_timer.h"
 #include "roles/merger/progress_reporter.h"
@@ -27,6 +28,8 @@ class InputStream {
   void handle_message(Link& link, ReplayUnit message) { replay_.handle_message(link, std::move(message)); }
   void handle_message(Link& link, const ReplayEnd& message) { replay_.handle_message(link, message); }
   void handle_message(Link& link, const SuspendInput& message);
+  void handle_message(Link& /*link*/, InputCue message) { cues_.add_cue(std::move(message)); }
+  void handle_message(Link& /*link*/, const ReplayCues& message) { cues_.restore_cues(message.cues); }
   void handle_message(Link& link, const InputDeferred& message);
   void handle_message(Link& link, const EndInput& message);
   /// Without `stream`, it closes all streams of `link`.
@@ -105,6 +108,7 @@ class InputStream {
   DurableTimeline timeline_{log_};
   GapLogger gaps_{log_, timeline_};
   UnitLogger units_{log_, timeline_, gaps_};
+  CueLogger cues_{log_};
   InputReplay replay_;
   WaitingStreams waiting_;
   /// end_stream waits for the replay.

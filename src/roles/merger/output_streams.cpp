@@ -182,6 +182,7 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
     if (max_viewer_delay_ > 0us) arrival = arrivals_.describe_arrival(*video);
     link.send(VideoPartOf<const BundleVideo*>{
         subscription.stream, video->bundle, video->is_join_point, video->is_private, arrival, video->losses,
+        video->cues, video->timeline ? subscription.timeline.take_update(*video->timeline) : std::nullopt,
         video->held_picture.frames.empty() ? &video->video : &video->held_picture});
   } else {
     send_end(subscription);

@@ -3,6 +3,7 @@
 #include "adapters/links/link_pool.h"
 #include "channel/budget/work_budget.h"
 #include "protocol/peer/stream_messages.h"
+#include "protocol/peer/timeline_announcer.h"
 #include "roles/merger/arrival_converter.h"
 #include "roles/merger/log_replay.h"
 
@@ -58,6 +59,7 @@ class OutputStreams {
     bool is_suspended = false;
     bool is_closed = false;
     std::unique_ptr<LogReplay> replay;
+    TimelineAnnouncer timeline;
   };
 
   struct JoinPoint {

@@ -131,7 +131,8 @@ bool ScriptedMerger::send_parts(Subscription& subscription) {
                 {source, get_scripted_time(index), get_scripted_time(index + channel.lost_count)});
         }
         link->send(VideoPart{stream, subscription.next_video++, index % ScriptedChannel::join_interval == 0,
-                             channel.is_private, arrival, losses, bundle.video});
+                             channel.is_private, arrival, losses, bundle.cues, bundle.timeline,
+                             bundle.video});
       }
       link->send(AudioPart{stream, index, static_cast<uint8_t>(output), bundle.audio});
     }

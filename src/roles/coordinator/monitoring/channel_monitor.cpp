@@ -236,6 +236,17 @@ std::optional<uint32_t> ChannelMonitor::get_viewer_count(const ChannelEntry& cha
   return viewer_count;
 }
 
+AdminReply ChannelMonitor::locate_publisher(const std::string& name) const {
+  const ChannelEntry* channel = state_.get_view().find_channel_by_name(name);
+  if (channel == nullptr ||
+      (channel->state != ChannelState::live && channel->state != ChannelState::starting))
+    return {AdminOutcome::not_found, fmt::format("no live channel is named {:?}", name)};
+  const ChannelHealth* health = find_health(*channel);
+  const NodeEntry* ingest = health == nullptr ? nullptr : state_.get_view().find_node(health->get_ingest());
+  if (ingest == nullptr) return {AdminOutcome::unavailable, "no publisher is connected"};
+  return {AdminOutcome::ok, ingest->peer_address};
+}
+
 const char* ChannelMonitor::get_condition(const ChannelEntry& channel) const {
   if (channel.is_stopped && state_.get_view().get_blocks().contains({BlockKind::channel, channel.name}))
     return "stopped";

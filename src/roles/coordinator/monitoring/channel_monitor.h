@@ -29,6 +29,8 @@ class ChannelMonitor {
   std::vector<ChannelProblem> list_problems(const ChannelEntry& channel) const;
   /// Also of an ended channel, which has viewers until its delayed output is sent. Empty without a report.
   std::optional<uint32_t> get_viewer_count(const ChannelEntry& channel) const;
+  /// See AdminAction::locate_publisher.
+  AdminReply locate_publisher(const std::string& name) const;
   /// The name of its worst problem, or else "healthy", "unknown", "stopped", "playing_out" or the name of its
   /// state.
   const char* get_condition(const ChannelEntry& channel) const;
