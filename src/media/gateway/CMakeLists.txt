@@ -1,4 +1,4 @@
-add_component(gateway tracksplit_aac tracksplit_client tracksplit_h264 tracksplit_stage absl::strings)
+add_component(gateway tracksplit_aac tracksplit_client tracksplit_h264 tracksplit_scte35 tracksplit_stage absl::strings)
 file(GLOB mpegts_sources CONFIGURE_DEPENDS mpegts/*.cpp)
 target_sources(tracksplit_gateway PRIVATE ${mpegts_sources})
 

@@ -124,6 +124,10 @@ void EncoderConnection::add_frame(MediaFrame frame) {
   publisher_->add_frame(std::move(frame));
 }
 
+void EncoderConnection::add_cue(EncoderCue cue) {
+  if (publisher_ && !is_stream_closed()) publisher_->add_cue(std::move(cue));
+}
+
 void EncoderConnection::end_stream() { close_stream(State::ended, 0s); }
 
 void EncoderConnection::interrupt_stream() { close_stream(State::closed, encoder_reconnect_timeout); }

@@ -30,6 +30,7 @@ class EncoderConnection {
   /// Null before start_stream.
   const MediaPublisher* get_publisher() const { return publisher_.get(); }
   void add_frame(MediaFrame frame);
+  void add_cue(EncoderCue cue);
   /// `description` follows "the encoder" in the channel's diagnosis for a while.
   void report_loss(const char* description);
   /// The encoder has ended its stream on purpose.

@@ -5,6 +5,7 @@
 #include <span>
 #include <stdexcept>
 
+#include "base/core/cue.h"
 #include "base/core/picture_size.h"
 #include "base/core/unit.h"
 
@@ -46,6 +47,18 @@ enum class Codec : uint8_t {
   vp8,
 };
 
+/// Timed metadata in an encoder's stream.
+struct EncoderCue {
+  CueKind kind = CueKind::cue_point;
+  std::string data;
+  /// On the encoder's clock, or in a MediaFrame relative to its decode time. Empty means the next frame.
+  std::optional<Duration> time;
+};
+
+using EncoderCueHandler = std::function<void(EncoderCue)>;
+/// Of an MPEG transport stream.
+using TransportTicks = std::chrono::duration<int64_t, std::ratio<1, 90'000>>;
+
 /// One picture, or a piece of audio, with the encoder's timestamps.
 struct MediaFrame {
   Source source = Source::video;
@@ -68,6 +81,8 @@ struct MediaFrame {
   Bytes configuration;
   int32_t sample_rate = 0;
   int32_t channel_count = 0;
+  /// See CueQueue.
+  std::vector<EncoderCue> cues;
 
   Duration get_presentation_time() const { return decode_time + composition_offset; }
 };
@@ -88,6 +103,8 @@ class TimestampUnwrapper {
     if (std::abs(*last_) > max_magnitude) last_ = value;
     return *last_;
   }
+
+  int64_t get_last_value() const { return last_.value_or(0); }
 
   static int64_t extend_sign(uint64_t value, int bit_count) {
     return static_cast<int64_t>(value << (64 - bit_count)) >> (64 - bit_count);

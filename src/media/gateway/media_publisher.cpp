@@ -44,7 +44,8 @@ MediaPublisher::MediaPublisher(GatewayContext& context, PublisherOptions options
       on_authorized_(std::move(on_authorized)),
       normalizer_(context.converters,
                   {.on_frame = [this](MediaFrame frame) { handle_normalized_frame(std::move(frame)); },
-                   .on_ready = [this] { run_step(); }}),
+                   .on_ready = [this] { run_step(); },
+                   .on_timed_frame = [this](MediaFrame& frame) { cues_.detach_cues(frame); }}),
       reservation_(context, {.channel = options_.channel, .token = options_.token}, normalizer_.get_video(),
                    [this] { run_step(); }),
       builder_([this](Unit unit) {
@@ -60,6 +61,7 @@ MediaPublisher::MediaPublisher(GatewayContext& context, PublisherOptions options
 void MediaPublisher::add_frame(MediaFrame frame) {
   if (frame.source == Source::video) last_video_input_time_ = context_.loop.get_observed_time();
   if (state_ == State::waiting || state_ == State::discarding) publisher_->report_new_input();
+  cues_.attach_cues(frame);
   run_step([&] { input_.push(std::move(frame)); });
 }
 
@@ -88,6 +90,7 @@ const char* MediaPublisher::take_loss() {
     return "was delayed because its converter failed and was restarted";
   if (std::exchange(has_rejected_video_, false))
     return "sends video that is too late for the output, which skips it up to the next keyframe";
+  if (cues_.take_loss()) return "sends cues that exceed the limits of size or rate, which are dropped";
   return nullptr;
 }
 
@@ -125,7 +128,9 @@ void MediaPublisher::process_frames() {
   if (end_time_ && !std::exchange(is_normalizer_finished_, true)) normalizer_.finish_stream();
   normalizer_.emit_frames();
   if (state_ == State::queued && !order_entry_.is_blocked()) request_channel();
+  if (state_ == State::discarding) cues_.discard_cues();
   if (state_ != State::publishing) return;
+  cues_.publish_cues(*publisher_);
   reservation_.raise_limit(incarnation_);
   builder_.set_frame_interval(std::max(reservation_.get_frame_interval(),
                                        normalizer_.get_video().get_source_format().frame_interval));
@@ -186,7 +191,11 @@ void MediaPublisher::request_channel() {
                 state_ = State::waiting;
                 wait_start_time_ = context_.loop.get_observed_time();
               },
-          .on_delayed = [this] { wait_start_time_ = context_.loop.get_observed_time(); }});
+          .on_delayed = [this] { wait_start_time_ = context_.loop.get_observed_time(); },
+          .on_cue_outcome =
+              [this](const Cue&, const std::string& refusal) {
+                if (!refusal.empty()) cues_.record_loss();
+              }});
 }
 
 void MediaPublisher::start_discarding() {

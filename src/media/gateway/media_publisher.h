@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/publisher.h"
+#include "media/gateway/cue_queue.h"
 #include "media/gateway/stream_normalizer.h"
 #include "media/gateway/unit_builder.h"
 #include "media/gateway/video_reservation.h"
@@ -26,6 +27,7 @@ class MediaPublisher {
                  std::function<void()> on_authorized);
 
   void add_frame(MediaFrame frame);
+  void add_cue(EncoderCue cue) { cues_.add_cue(std::move(cue)); }
   void handle_tick();
   /// No frame follows. The channel ends after `reconnect_timeout`, unless another connection takes it over.
   void close(Duration reconnect_timeout);
@@ -93,6 +95,7 @@ class MediaPublisher {
   /// The frames that wait for the lookup of the channel, and normalized ones that wait for its acceptance.
   FrameQueue input_;
   FrameQueue output_;
+  CueQueue cues_;
   StreamNormalizer normalizer_;
   VideoReservation reservation_;
   UnitBuilder builder_;

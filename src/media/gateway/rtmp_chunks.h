@@ -16,7 +16,9 @@ enum class RtmpMessageType : uint8_t {
   set_peer_bandwidth = 6,
   audio = 8,
   video = 9,
+  amf3_data = 15,
   amf3_command = 17,
+  amf0_data = 18,
   amf0_command = 20,
   aggregate = 22,
 };

@@ -47,7 +47,8 @@ RtmpConnection::RtmpConnection(GatewayContext& context, AcceptedSocket accepted)
                     [this] {
                       slices_.finish_stream(false);
                       end_stream();
-                    }}) {
+                    },
+                .on_cue = [this](EncoderCue cue) { add_cue(std::move(cue)); }}) {
   if (tls_ != nullptr) apply_close_notify(socket_.get(), *tls_);
   poller_.add(socket_.get(), EPOLLIN, [this](uint32_t) { read_input(); });
   if (!accepted.input.empty()) handle_plaintext(accepted.input);
@@ -98,6 +99,8 @@ void RtmpConnection::handle_plaintext(ByteSpan input) {
   try {
     session_.add_input(input);
     if (session_.take_truncation()) report_loss("sends truncated FLV tags, which are dropped");
+    if (session_.take_malformed_cue())
+      report_loss("sends an onCuePoint that is malformed or too large, which is dropped");
   } catch (const MediaError& error) {
     refuse_stream(error.what());
   }

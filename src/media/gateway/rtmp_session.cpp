@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "media/gateway/amf.h"
+#include "media/gateway/cue_point.h"
 #include "media/gateway/stream_name.h"
 
 namespace tracksplit {
@@ -93,6 +94,9 @@ void RtmpSession::handle_message(const RtmpMessage& message) {
       [[fallthrough]];
     case RtmpMessageType::amf0_command:
       return handle_command(reader.get_remaining_bytes());
+    case RtmpMessageType::amf3_data:
+    case RtmpMessageType::amf0_data:
+      return handle_data(message.timestamp_ms, reader.get_remaining_bytes());
     case RtmpMessageType::user_control:
       if (reader.read_integer(2) == ping_request_event) {
         send_user_control(ping_response_event, reader.read_integer(4));
@@ -119,6 +123,22 @@ void RtmpSession::handle_media(RtmpMessageType type, uint32_t timestamp_ms, Byte
   }
 }
 
+void RtmpSession::handle_data(uint32_t timestamp_ms, ByteSpan body) {
+  if (state_ != State::publishing || !handlers_.on_cue) return;
+  // The format selector of an AMF3 message; AMF0 values follow.
+  if (!body.empty() && body[0] == 0) body = body.subspan(1);
+  try {
+    std::optional<std::string> data = parse_cue_point(body);
+    if (!data) return;
+    // Some encoders give every data message the time zero.
+    const std::chrono::milliseconds time(TimestampUnwrapper(timestamps_).unwrap(timestamp_ms));
+    handlers_.on_cue({CueKind::cue_point, std::move(*data),
+                      timestamp_ms == 0 ? std::nullopt : std::optional<Duration>(time)});
+  } catch (const MediaError&) {
+    has_malformed_cue_ = true;
+  }
+}
+
 // The body is a sequence of FLV tags, the first of which has the time of the message.
 void RtmpSession::handle_aggregate(const RtmpMessage& message) {
   std::optional<uint32_t> offset_ms;
@@ -132,6 +152,7 @@ void RtmpSession::handle_aggregate(const RtmpMessage& message) {
     reader.read_bytes(4);  // The size again.
     if (type == RtmpMessageType::video || type == RtmpMessageType::audio)
       handle_media(type, timestamp_ms + *offset_ms, body);
+    if (type == RtmpMessageType::amf0_data) handle_data(timestamp_ms + *offset_ms, body);
   }
 }
 

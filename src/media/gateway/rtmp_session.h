@@ -14,6 +14,8 @@ class RtmpSession {
     MediaFrameHandler on_frame;
     /// The encoder has ended its stream on purpose. It may publish another one.
     std::function<void()> on_end;
+    /// Optional.
+    EncoderCueHandler on_cue;
   };
 
   explicit RtmpSession(Handlers handlers) : handlers_(std::move(handlers)) {}
@@ -27,6 +29,8 @@ class RtmpSession {
   void send_warning(std::string_view text) { send_status("warning", "NetStream.Publish.Warning", text); }
   /// Returns whether a truncated FLV tag has been dropped since the last call.
   bool take_truncation() { return flv_.take_truncation(); }
+  /// Likewise for a malformed onCuePoint.
+  bool take_malformed_cue() { return std::exchange(has_malformed_cue_, false); }
   /// Returns and clears the bytes to send.
   std::string take_output() { return std::exchange(output_, {}); }
 
@@ -51,6 +55,7 @@ class RtmpSession {
   bool read_handshake(ByteSpan& input);
   void handle_message(const RtmpMessage& message);
   void handle_media(RtmpMessageType type, uint32_t timestamp_ms, ByteSpan body);
+  void handle_data(uint32_t timestamp_ms, ByteSpan body);
   void handle_aggregate(const RtmpMessage& message);
   void handle_command(ByteSpan body);
   void send_connect_result(double transaction_id);
@@ -68,6 +73,7 @@ class RtmpSession {
   RtmpChunkReader chunks_;
   FlvParser flv_;
   TimestampUnwrapper timestamps_{32};
+  bool has_malformed_cue_ = false;
   uint64_t received_size_ = 0;
   uint64_t acknowledged_size_ = 0;
   uint64_t acknowledgement_interval_ = max_acknowledgement_interval;

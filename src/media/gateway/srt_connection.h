@@ -17,7 +17,8 @@ class SrtConnection final : public EncoderConnection {
       : EncoderConnection(context, get_caller_address(server, socket)),
         server_(server),
         socket_(socket),
-        parser_([this](MediaFrame frame) { add_frame(std::move(frame)); }) {}
+        parser_([this](MediaFrame frame) { add_frame(std::move(frame)); },
+                [this](EncoderCue cue) { add_cue(std::move(cue)); }) {}
 
   void handle_connect(const std::string& stream_id) {
     run_or_refuse([&] { start_stream(resolve_srt_access(context_.options, stream_id).options); });

@@ -79,6 +79,7 @@ bool StreamNormalizer::has_only_video() const {
 }
 
 void StreamNormalizer::route_frame(MediaFrame frame) {
+  if (handlers_.on_timed_frame) handlers_.on_timed_frame(frame);
   if (frame.source == Source::audio) return route_audio_frame(std::move(frame));
   last_video_time_ = frame.decode_time;
   video_.add_frame(std::move(frame));

@@ -16,6 +16,8 @@ class StreamNormalizer {
     MediaFrameHandler on_frame;
     /// A converter has answered. The owner calls emit_frames, so that it receives the errors.
     std::function<void()> on_ready;
+    /// Optional. It sees each input frame once its time is repaired, before any conversion.
+    std::function<void(MediaFrame&)> on_timed_frame;
   };
 
   StreamNormalizer(ConverterPool& pool, Handlers handlers);

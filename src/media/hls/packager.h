@@ -14,6 +14,8 @@ struct PartInput {
   std::vector<Bundle> bundles;
   MediaSpan span;
   bool starts_segment = false;
+  /// If it starts a segment: the state before its first bundle.
+  TimelineState timeline;
 
   int get_sequence_number() const { return static_cast<int>(span.start / 1ms % INT32_MAX) + 1; }
 };

@@ -1,12 +1,13 @@
 #include "media/hls/playlist.h"
 
-#include <fmt/chrono.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
 #include "adapters/stage/media_stage_configs.h"
 #include "base/http/http_message.h"
 #include "media/h264/bit_rate.h"
+#include "media/hls/date_ranges.h"
 
 namespace tracksplit {
 namespace {
@@ -20,12 +21,6 @@ constexpr size_t detailed_segment_count = 3;
 constexpr Duration part_hold_back = 1s;
 /// Bounds the estimate of a bitrate.
 constexpr double max_frame_rate = 120;
-
-/// Edges share no wall clock with the publisher, so dates are media times counted from 1970.
-std::string format_date(Duration media_time) {
-  const Duration time = std::clamp<Duration>(media_time, 0s, std::chrono::years(8000));
-  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:03}Z", fmt::gmtime(time / 1s), time / 1ms % 1000);
-}
 
 size_t get_size(const Segment& segment) {
   size_t size = 0;
@@ -75,23 +70,6 @@ bool is_untranslated(const Rendition& rendition) {
   });
 }
 
-void write_marks(std::string& text, const NamedRendition& named, const Rendition::Part& part) {
-  const auto write_mark = [&](std::string_view id_suffix, std::string_view class_name,
-                              std::string_view content) {
-    fmt::format_to(std::back_inserter(text),
-                   "#EXT-X-DATERANGE:ID=\"{}-{}{}\",CLASS=\"tracksplit.{}\",START-DATE=\"{}\","
-                   "DURATION={:.3f},X-CONTENT=\"{}\",X-RENDITION=\"{}\"\n",
-                   encode_url_component(named.name), part.id, id_suffix, class_name,
-                   format_date(part.span.start), to_seconds(part.span.end - part.span.start), content,
-                   encode_url_component(named.name));
-  };
-  const uint8_t flags = part.content.flags;
-  if ((flags & unit_flags::fallback) != 0)
-    write_mark("", "fallback", (flags & unit_flags::withheld) != 0 ? "withheld" : "unprocessed");
-  if ((flags & unit_flags::repeated) != 0 || part.content.has_audio_shift)
-    write_mark("-sync", "sync", part.content.has_audio_shift ? "shifted" : "repeated");
-}
-
 size_t get_first_listed_index(const Rendition& rendition) {
   const size_t count = rendition.get_segments().size();
   return count - std::min(count, Rendition::listed_segment_count + 1);
@@ -100,7 +78,8 @@ size_t get_first_listed_index(const Rendition& rendition) {
 void write_segment(std::string& text, const Segment& segment, std::string_view suffix, bool lists_parts,
                    bool is_listed) {
   const auto output = std::back_inserter(text);
-  fmt::format_to(output, "#EXT-X-PROGRAM-DATE-TIME:{}\n", format_date(segment.parts.front().span.start));
+  fmt::format_to(output, "#EXT-X-PROGRAM-DATE-TIME:{}\n",
+                 format_date(segment, segment.parts.front().span.start));
   if (lists_parts) {
     for (const Rendition::Part& part : segment.parts) {
       const double duration = to_seconds(part.span.end - part.span.start);
@@ -187,9 +166,16 @@ std::string write_date_ranges(std::span<const NamedRendition> renditions) {
   for (const NamedRendition& named : renditions) {
     for (const Segment& segment : named.rendition.get_segments()) {
       for (const Rendition::Part& part : segment.parts) {
-        if (part.span.end > start_time) write_marks(text, named, part);
+        if (part.span.end > start_time) text += write_mark_ranges(named.name, segment, part);
       }
     }
+  }
+  // Every rendition has the same cues.
+  bool is_first = true;
+  for (const Segment& segment : renditions.front().rendition.get_segments()) {
+    if (segment.parts.back().span.end <= start_time) continue;
+    if (std::exchange(is_first, false)) text += write_current_cue_ranges(segment);
+    text += write_cue_ranges(segment);
   }
   return text;
 }

@@ -23,7 +23,7 @@ struct NamedRendition {
 /// precedes the names of the renditions.
 std::string write_multivariant_playlist(std::string_view uri_prefix, const std::string& source_language,
                                         const std::vector<NamedRendition>& renditions);
-/// Returns the EXT-X-DATERANGE tags that mark the parts of all `renditions`.
+/// Returns the EXT-X-DATERANGE tags of the cues, and those that mark the parts of all `renditions`.
 std::string write_date_ranges(std::span<const NamedRendition> renditions);
 /// `named` must have a segment. `media_query` follows the names of segments and parts; that of a header is a
 /// checksum, and needs none.

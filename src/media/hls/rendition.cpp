@@ -76,6 +76,7 @@ void Rendition::append_bundle(Bundle bundle) {
   span.end = std::min(span.end, span.start + max_bundle_duration);
   const Duration gap = std::max(span.start - part.span.end, 0us);
   extend_gap_budget(gap_budget_per_bundle);
+  if (bundle.timeline) timeline_ = *bundle.timeline;
   if (!segment_number_ || gap > std::min(max_filled_gap, gap_budget_)) {
     start_timeline(span.start, bundle.index == 0);
     if (is_random_access_point(bundle)) record_aspect_ratio(span.start, bundle);
@@ -87,6 +88,7 @@ void Rendition::append_bundle(Bundle bundle) {
     throw std::runtime_error(fmt::format("segment {} exceeds max_segment_bundle_count={}", *segment_number_,
                                          max_segment_bundle_count));
   }
+  for (const Cue& cue : bundle.cues) timeline_.add_cue(cue);
   part.bundles.push_back(std::move(bundle));
   part.span.end = std::max(span.end, part.span.end + 1us);
   // Completing the part before the bundle that would overfill it arrives saves a frame interval of delay.
@@ -133,7 +135,7 @@ void Rendition::start_timeline(Duration time, bool is_first_bundle) {
   segment_start_ = time;
   static_assert((warmup_window_count - 1) * window_duration >= Packager::max_memory);
   warmup_end_ = is_first_bundle ? time : get_window_start(*segment_number_ + warmup_window_count);
-  pending_part_ = {.span = {time, time}, .starts_segment = true};
+  pending_part_ = {.span = {time, time}, .starts_segment = true, .timeline = timeline_};
 }
 
 void Rendition::advance_timeline(MediaSpan span, const Bundle& bundle) {
@@ -169,6 +171,7 @@ void Rendition::start_segment(Duration time) {
   segment_start_ = time;
   segment_bundle_count_ = 0;
   pending_part_.starts_segment = true;
+  pending_part_.timeline = timeline_;
 }
 
 void Rendition::fill_gap(Duration time) {
@@ -190,11 +193,16 @@ void Rendition::complete_part() {
   if (input.starts_segment) {
     if (segments_.empty() && (span.start < warmup_end_ || !part.content.is_reproducible)) return;
     if (segments_.size() == retained_segment_count) segments_.pop_front();
-    segments_.push_back({.number = *segment_number_, .header_id = compute_checksum(part.content.header)});
+    segments_.push_back({.number = *segment_number_,
+                         .header_id = compute_checksum(part.content.header),
+                         .timeline = input.timeline});
   }
   if (segments_.empty()) return;
-  segments_.back().has_marks |= part.content.needs_mark();
-  segments_.back().parts.push_back(std::move(part));
+  Segment& segment = segments_.back();
+  for (const Bundle& bundle : input.bundles)
+    segment.cues.insert(segment.cues.end(), bundle.cues.begin(), bundle.cues.end());
+  segment.has_marks |= part.content.needs_mark() || !segment.cues.empty();
+  segment.parts.push_back(std::move(part));
   has_changed_ = true;
 }
 

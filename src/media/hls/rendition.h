@@ -44,6 +44,10 @@ class Rendition {
     uint32_t header_id = 0;
     bool is_complete = false;
     bool has_marks = false;
+    /// Before its first bundle.
+    TimelineState timeline;
+    /// Of its bundles.
+    std::vector<Cue> cues;
 
     Duration get_duration() const { return parts.back().span.end - parts.front().span.start; }
   };
@@ -116,6 +120,8 @@ class Rendition {
   Duration warmup_end_{};
   /// How much more of gaps may be filled.
   Duration gap_budget_{};
+  /// After the last bundle.
+  TimelineState timeline_;
   PartInput pending_part_;
   std::deque<Segment> segments_;
   bool has_changed_ = false;

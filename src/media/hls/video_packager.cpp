@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/core/held_picture.h"
+#include "media/cmaf/event_message.h"
 #include "media/cmaf/picture_history.h"
 #include "media/cmaf/samples.h"
 #include "media/hls/black_frame_source.h"
@@ -46,6 +47,8 @@ class VideoPackager final : public Packager {
   PackagedPart package_part(const PartInput& input) override {
     PackagedPart part;
     samples_.clear();
+    // Only a packager that has just started has many parts without a sample, and those are not listed.
+    if (state_ == State::unknown) events_.clear();
     black_payloads_.clear();
     if (input.bundles.empty()) describe_start(input, part);
     for (const Bundle& bundle : input.bundles) {
@@ -66,8 +69,10 @@ class VideoPackager final : public Packager {
         state_ != State::unknown || (!input.bundles.empty() && has_new_frame(input.bundles.back()) &&
                                      input.span.end - video_end_ < min_filled_pause);
     part.is_independent = !samples_.empty() && samples_.front().is_keyframe;
+    add_events(input);
     if (samples_.empty()) return part;
     part.data = Bytes::copy_from(
+        std::exchange(events_, "") +
         muxer_.write_fragment({.configuration = get_black_frame(0)}, samples_, input.get_sequence_number()));
     return part;
   }
@@ -84,6 +89,16 @@ class VideoPackager final : public Packager {
     if (const auto parameters = h264::parse_sequence_parameters(keyframe))
       part.picture_size = parameters->picture_size;
     part.frame_duration = keyframe_.get_duration();
+  }
+
+  void add_events(const PartInput& input) {
+    for (const Cue& cue : input.timeline.current_cues)
+      events_ += write_event_message(cue, CueOccurrence::repeated, input.span.start);
+    for (const Bundle& bundle : input.bundles) {
+      for (const Cue& cue : bundle.cues)
+        events_ +=
+            write_event_message(cue, CueOccurrence::first, get_media_span(bundle).value_or(input.span).start);
+    }
   }
 
   void add_bundle(const Bundle& bundle) {
@@ -226,6 +241,8 @@ class VideoPackager final : public Packager {
   Duration previous_group_end_ = Duration::min();
   /// The start of the current fallback span. Earlier frames have been shown already, in processed form.
   Duration first_shown_time_ = Duration::min();
+  /// The emsg boxes for the next part with samples.
+  std::string events_;
   std::vector<MediaSample> samples_;
   /// Owns the data of the black ones among them.
   std::vector<Bytes> black_payloads_;

@@ -246,7 +246,10 @@ struct Bundle {
   /// Set only where TimelineUpdate precedes the bundle.
   std::optional<TimelineState> timeline;
 
-  bool operator==(const Bundle&) const = default;
+  /// Compares only what the message itself carries, which is the same for every viewer.
+  bool operator==(const Bundle& other) const {
+    return index == other.index && audio == other.audio && video == other.video;
+  }
 };
 
 /// The output skips these acknowledged units. It precedes the viewer's first bundle after their start.

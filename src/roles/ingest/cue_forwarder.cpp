@@ -5,6 +5,8 @@
 namespace tracksplit {
 namespace {
 
+/// Keeps a cue after the previous frame in containers and players, which round timestamps.
+constexpr Duration cue_margin = 1ms;
 constexpr uint32_t max_cue_burst_count = 20;
 constexpr Duration cue_interval = 200ms;
 /// Of the admin API, and again of the publisher. It bounds the requests that wait during an outage.
@@ -46,7 +48,7 @@ CueForwarder::~CueForwarder() {
 SourceTime CueForwarder::get_next_timestamp() const {
   const SourceTime time = *get_input_time() + *history_.get_settled().timestamp_offset;
   // The leader may yet reject the last unit as an isolated jump.
-  return std::min(time, history_.get_last_timestamp().value_or(time) + max_unit_duration) + 1us;
+  return std::min(time, history_.get_last_timestamp().value_or(time) + max_unit_duration) + cue_margin;
 }
 
 std::optional<AdminReply> CueForwarder::check_limits(const Cue& cue, Duration lead,

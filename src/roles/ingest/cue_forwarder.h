@@ -54,7 +54,7 @@ class CueForwarder {
   std::optional<SourceTime> get_input_time() const {
     return std::max(input_times_.video, input_times_.audio);
   }
-  /// Returns the first timestamp after all input, on the channel's timeline.
+  /// Returns a timestamp just after all input, on the channel's timeline.
   SourceTime get_next_timestamp() const;
   /// Returns why the cluster cannot take `cue`, whose timestamp is `lead` after the input.
   std::optional<AdminReply> check_limits(const Cue& cue, Duration lead, RetryBudget& budget) const;

@@ -15,6 +15,8 @@ constexpr size_t section_buffer_size = 2 * (PSI_PRIVATE_MAX_SIZE + PSI_HEADER_SI
 constexpr char stuffing_byte = '\xff';
 /// Later programs are ignored.
 constexpr size_t max_program_count = 256;
+constexpr uint8_t metadata_stream_type = 0x15;
+constexpr uint8_t splice_stream_type = 0x86;
 
 struct StreamKind {
   Source source;
@@ -63,6 +65,8 @@ struct ProgramMap {
   std::optional<uint8_t> unsupported_video_type;
   /// Of the audio stream.
   ByteSpan audio_descriptors;
+  std::optional<uint16_t> id3_pid;
+  std::optional<uint16_t> splice_pid;
 };
 
 ProgramMap read_program_map(uint8_t* section) {
@@ -72,6 +76,8 @@ ProgramMap read_program_map(uint8_t* section) {
     if (stream == nullptr) break;
     const uint8_t type = pmtn_get_streamtype(stream);
     const ByteSpan descriptors(stream + PMT_ES_SIZE, pmtn_get_desclength(stream));
+    if (type == metadata_stream_type && !map.id3_pid) map.id3_pid = pmtn_get_pid(stream);
+    if (type == splice_stream_type && !map.splice_pid) map.splice_pid = pmtn_get_pid(stream);
     const auto kind = identify_stream(type, descriptors);
     if (!kind || map.streams[kind->source]) continue;
     if (!kind->codec) {
@@ -109,6 +115,10 @@ void ProgramSelector::parse_sections(uint16_t pid) {
     std::array<uint8_t, section_buffer_size> section{};
     std::copy_n(data.begin(), size, section.begin());
     data.erase(0, size);
+    if (pid == splice_pid_) {
+      on_splice_section_(as_text(ByteSpan(section).first(size)));
+      continue;
+    }
     if (!psi_validate(section.data()) || !psi_get_current(section.data())) continue;
     pid == PAT_PID ? parse_program_association(section.data()) : parse_program_map(pid, section.data());
   }
@@ -135,7 +145,8 @@ void ProgramSelector::parse_program_association(uint8_t* section) {
   std::ranges::stable_sort(programs_, {}, &Program::section_number);
 
   std::erase_if(sections_, [&](const auto& item) {
-    return item.first != PAT_PID && std::ranges::count(programs_, item.first, &Program::map_pid) == 0;
+    return item.first != PAT_PID && item.first != splice_pid_ &&
+           std::ranges::count(programs_, item.first, &Program::map_pid) == 0;
   });
   for (const Program& program : programs_) sections_.try_emplace(program.map_pid);
   if (std::ranges::count(programs_, selected_number_, &Program::number) == 0) selected_number_.reset();
@@ -162,6 +173,14 @@ void ProgramSelector::parse_program_map(uint16_t pid, uint8_t* section) {
     map.streams.audio->configuration = build_opus_header(map.audio_descriptors);
   selected_number_ = program->number;
   streams_ = std::move(map.streams);
+  // Cues never take the PID of a table.
+  const auto select_pid = [this](std::optional<uint16_t> cue_pid) {
+    return cue_pid == PAT_PID || std::ranges::count(programs_, cue_pid, &Program::map_pid) != 0 ? std::nullopt
+                                                                                                : cue_pid;
+  };
+  id3_pid_ = select_pid(map.id3_pid);
+  splice_pid_ = select_pid(map.splice_pid);
+  if (splice_pid_) sections_.try_emplace(*splice_pid_);
 }
 
 }  // namespace tracksplit

@@ -11,7 +11,6 @@ namespace tracksplit {
 namespace {
 
 constexpr uint16_t service_description_pid = 0x11;
-using Ticks = std::chrono::duration<int64_t, std::ratio<1, 90'000>>;
 
 /// An open picture is complete once this much audio has followed its probable end, or else three times as
 /// much.
@@ -38,10 +37,12 @@ bool has_discontinuity_indicator(const uint8_t* header) {
 
 }  // namespace
 
-TransportStreamParser::TransportStreamParser(MediaFrameHandler on_frame)
+TransportStreamParser::TransportStreamParser(MediaFrameHandler on_frame, EncoderCueHandler on_cue)
     : on_frame_(std::move(on_frame)),
       splitter_({.on_packet = [this](ByteSpan packet) { parse_packet(packet); },
-                 .on_sync_loss = [this] { handle_sync_loss(); }}) {}
+                 .on_sync_loss = [this] { handle_sync_loss(); }}),
+      programs_([this](std::string_view section) { cues_.add_splice_section(section); }),
+      cues_(timestamps_, std::move(on_cue)) {}
 
 void TransportStreamParser::add_input(ByteSpan input) {
   const std::optional<std::string> payloads = is_rtp_ != false ? extract_rtp_payloads(input) : std::nullopt;
@@ -95,7 +96,8 @@ void TransportStreamParser::parse_packet(ByteSpan packet) {
   };
   const Source source = is_stream_pid(Source::video) ? Source::video : Source::audio;
   const bool is_media = is_stream_pid(source);
-  if (!is_media && !programs_.is_table_pid(pid)) return;
+  const bool is_id3 = !is_media && pid == programs_.get_id3_pid();
+  if (!is_media && !is_id3 && !programs_.is_table_pid(pid)) return;
   if (ts_get_scrambling(header) != 0) {
     // In a stream that has been clear, the next packet reports this one as lost.
     if (!is_media || streams_[source].continuity.counter) return;
@@ -115,6 +117,10 @@ void TransportStreamParser::parse_packet(ByteSpan packet) {
   continuity.counter = counter;
   continuity.payload = as_text(payload);
 
+  if (is_id3) {
+    if (has_jumped) cues_.discard_id3_packet();
+    return cues_.add_id3_payload(ts_get_unitstart(header), payload);
+  }
   if (!is_media) {
     programs_.add_payload(pid, ts_get_unitstart(header), payload);
     return update_streams();
@@ -219,8 +225,8 @@ ByteSpan TransportStreamParser::parse_pes_header(Source source, ByteSpan payload
     const uint64_t pts = pes_get_pts(header);
     const uint64_t dts =
         pes_has_dts(header) && header_size >= PES_HEADER_SIZE_PTSDTS ? pes_get_dts(header) : pts;
-    const Ticks decode_ticks(timestamps_.unwrap(dts));
-    const Ticks offset(TimestampUnwrapper::extend_sign(pts - dts, timestamp_bit_count));
+    const TransportTicks decode_ticks(timestamps_.unwrap(dts));
+    const TransportTicks offset(TimestampUnwrapper::extend_sign(pts - dts, timestamp_bit_count));
     const auto decode_time = floor<Duration>(decode_ticks);
     times = {decode_time, floor<Duration>(decode_ticks + offset) - decode_time};
     record_decode_time(source, decode_time);

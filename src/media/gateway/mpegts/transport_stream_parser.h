@@ -1,17 +1,19 @@
 #pragma once
 
 #include "media/gateway/mpegts/audio_splitter.h"
+#include "media/gateway/mpegts/cue_parser.h"
 #include "media/gateway/mpegts/picture_splitter.h"
 #include "media/gateway/mpegts/program_selector.h"
 #include "media/gateway/mpegts/transport_packet_splitter.h"
 
 namespace tracksplit {
 
-/// Extracts the frames of one video and one audio stream from an MPEG transport stream. After lost packets it
-/// drops the damaged frames. journal/transport-stream.md says why this is not libavformat's demultiplexer.
+/// Extracts one video stream, one audio stream and their cues from an MPEG transport stream. After lost
+/// packets it drops the damaged frames. journal/transport-stream.md says why this is not libavformat's
+/// demultiplexer.
 class TransportStreamParser {
  public:
-  explicit TransportStreamParser(MediaFrameHandler on_frame);
+  explicit TransportStreamParser(MediaFrameHandler on_frame, EncoderCueHandler on_cue = nullptr);
   TransportStreamParser(const TransportStreamParser&) = delete;
   TransportStreamParser& operator=(const TransportStreamParser&) = delete;
 
@@ -89,6 +91,7 @@ class TransportStreamParser {
   std::optional<PictureSplitter> video_;
   std::optional<AudioSplitter> audio_;
   TimestampUnwrapper timestamps_{timestamp_bit_count};
+  CueParser cues_;
   /// The greatest common divisor of the inputs' sizes. At most one packet if the sender flushes its
   /// datagrams.
   size_t datagram_size_ = 0;

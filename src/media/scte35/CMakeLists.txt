@@ -1,0 +1,1 @@
+add_component(scte35 tracksplit_core)
