@@ -1,6 +1,7 @@
 // Plays a channel frame by frame: connects the stream client to the element's media, captions and position.
 
 import { CaptionTrack } from './caption_track.js';
+import { CueList } from './cue_list.js';
 import { DelayController, STALL_LEVELS_S } from './delay_controller.js';
 import { MediaWriter } from './media_writer.js';
 import { Rendition, UnitFlag } from './messages.js';
@@ -8,7 +9,7 @@ import { OverlayTexts } from './overlay_texts.js';
 import { PlaybackSteering } from './playback_steering.js';
 import { ReplayGate } from './replay_gate.js';
 import { getRetryDelayMs } from './retry_policy.js';
-import { IS_FIREFOX, makeChannelUrl, MediaSourceClass, RETRY_DELAY_MS } from './source.js';
+import { BROADCAST_END_PROBLEMS, IS_FIREFOX, makeChannelUrl, MediaSourceClass, RETRY_DELAY_MS } from './source.js';
 import { StreamClient } from './stream_client.js';
 
 /**
@@ -44,6 +45,7 @@ export class FrameSource {
   /** @type {Language[]} */
   languages = [];
   overlayTexts = new OverlayTexts();
+  cues = new CueList();
 
   #video;
   #settings;
@@ -65,6 +67,7 @@ export class FrameSource {
   #problem = null;
   #isDiscontinuous = false;
   #wasBehind = false;
+  #hasBroadcastEnded = false;
 
   /**
    * @param {HTMLVideoElement} video @param {Settings} settings @param {EdgeList} edges @param {SourceListener} listener
@@ -81,6 +84,9 @@ export class FrameSource {
     this.#client = new StreamClient(url, settings, edges, {
       onDiscontinuity: (isSkip) => {
         this.#isDiscontinuous = true;
+        // The last frames of a broadcast play after its end, so its cues stay until the next one.
+        if (this.#hasBroadcastEnded) this.cues = new CueList();
+        this.#hasBroadcastEnded = false;
         if (isSkip) this.#endTimeline();
       },
       onLanguageKept: (language, problem) => {
@@ -90,6 +96,7 @@ export class FrameSource {
         listener.onChange();
       },
       onLoss: (range) => listener.onLoss(range),
+      onCues: (cues) => cues.forEach((cue) => this.cues.addCue(cue)),
       onBlocked: () => this.#fallBackToHls(),
       onDescription: (description) => this.#handleDescription(description),
       onBundle: (bundle) => this.#handleBundle(bundle),
@@ -246,6 +253,7 @@ export class FrameSource {
       this.#captions.removeCues();
     }
     if (problem !== 'reconnecting') this.#endTimeline();
+    this.#hasBroadcastEnded ||= BROADCAST_END_PROBLEMS.includes(problem);
     this.#problem = problem;
     this.#listener.onProblem(problem);
   }

@@ -1,5 +1,6 @@
 // Plays a channel's HLS: with hls.js, or natively in a browser without MSE.
 
+import { CueList, parseCueRange } from './cue_list.js';
 import { handleFatalErrors } from './hls_continuity.js';
 import { adaptLatency, getLatencyOptions, makePlaylistLoader, measureRoundTrip } from './hls_latency.js';
 import { HlsReplays } from './hls_replays.js';
@@ -53,6 +54,7 @@ export class HlsSource {
   /** @type {Hls | null} */
   hls = null;
   overlayTexts = new OverlayTexts();
+  cues = Object.assign(new CueList(), { timeOffset: NaN });
 
   #video;
   #settings;
@@ -125,7 +127,7 @@ export class HlsSource {
     const now = this.hls?.playingDate;
     if (!now) return [];
     const ranges = Object.entries(this.#playlists).flatMap(([track, { dateRanges, url }]) =>
-      Object.values(dateRanges).flatMap((range) => range && range.startDate <= now && isOfRendition(range, url)
+      Object.values(dateRanges).flatMap((range) => range?.attr['X-CONTENT'] && range.startDate <= now && isOfRendition(range, url)
         ? [{ track, content: range.attr['X-CONTENT'], id: range.id, isOver: (range.endDate ?? now) < now }] : []));
     // A seek makes the browser take the audio's position from its timestamps again.
     const shift = ranges.findLast(({ content, isOver }) => content === 'shifted' && isOver);
@@ -226,7 +228,13 @@ export class HlsSource {
     hls.on(Events.LEVEL_LOADED, (_, { details }) => {
       this.#playlists.video = details;
       this.#hasBeenLive ||= details.live;
+      for (const range of Object.values(details.dateRanges)) {
+        if (range?.class === 'tracksplit.cue' && !this.cues.hasCue(range.attr['X-CUE-ID'])) this.cues.addCue(parseCueRange(range.attr));
+      }
       if (!details.live) this.#pollForStream(hls.levels.map(({ uri }) => uri));
+    });
+    hls.on(Events.INIT_PTS_FOUND, (_, { id, initPTS, timescale }) => {
+      if (id === 'main') this.cues.timeOffset = initPTS / timescale;
     });
     hls.once(Events.LEVEL_UPDATED, (_, { details }) => this.#position.restorePosition(hls, this.#video, details, this.#loading.signal));
     hls.on(Events.FRAG_PARSED, (_, data) =>

@@ -14,13 +14,21 @@ const MEDIA_TIME_MARGIN_S = 10;
 export function convertToTimestampUs(time) {
   return Math.round((time - MEDIA_TIME_MARGIN_S) * 1e6);
 }
+
+/** @param {number} timestampUs */
+export function convertToMediaTime(timestampUs) {
+  return timestampUs / 1e6 + MEDIA_TIME_MARGIN_S;
+}
+
 const H264_AAC_FORMAT = 1;
+const CUE_KINDS = ['json', 'cue_point', 'id3', 'scte35'];
 const textDecoder = new TextDecoder();
 
 /**
  * @typedef {Uint8Array<ArrayBuffer>} Bytes
  * @typedef {ReturnType<typeof readUnit>} Unit
  * @typedef {ReturnType<typeof readLostRange>} LostRange
+ * @typedef {{id: string, atUs: number, kind: string, bytes: Uint8Array}} EncodedCue
  * @typedef {NonNullable<ReturnType<typeof decodeMessage>>} Message
  * @typedef {Extract<Message, {type: 'header'}>} TrackHeader
  * @typedef {Extract<Message, {type: 'description'}>} ChannelDescription
@@ -77,6 +85,16 @@ function readCompactUnit(reader) {
 function readLostRange(reader) {
   const readTime = () => reader.readSeconds() + MEDIA_TIME_MARGIN_S;
   return { track: reader.readU8() === 0 ? 'video' : 'audio', start: readTime(), end: readTime() };
+}
+
+/** @param {FieldReader} reader @returns {EncodedCue} */
+function readCue(reader) {
+  return {
+    id: reader.readU64().toString(16).padStart(16, '0'),
+    atUs: Number(BigInt.asIntN(64, reader.readU64())),
+    kind: CUE_KINDS[reader.readU8()] ?? 'unknown',
+    bytes: reader.readBytes(),
+  };
 }
 
 /** @param {FieldReader} reader @param {boolean} isCompact */
@@ -156,6 +174,10 @@ export function decodeMessage(buffer) {
       return readBundle(reader, true);
     case 43:
       return /** @type {const} */ ({ type: 'loss', ranges: reader.readList(readLostRange) });
+    case 45:
+    case 46:
+      // The current cues precede the time of day, which the player does not need.
+      return /** @type {const} */ ({ type: 'cues', cues: reader.readList(readCue) });
     default:
       return null;
   }

@@ -1,5 +1,6 @@
 // The page at an edge's root.
 
+import { ProductCard } from './product_card.js';
 import { DELAYS, TracksplitPlayer } from './tracksplit_player.js';
 
 /**
@@ -40,6 +41,7 @@ const languageSelect = getElement('language', HTMLSelectElement);
 const [channelInput, tokenInput, captionsCheckbox] = ['channel', 'token', 'captions'].map((id) => getElement(id, HTMLInputElement));
 const [soundButton, liveButton, fallbackLabel, statusLabel, overlayLabel, slate] = ['sound', 'live', 'fallback', 'status', 'overlay', 'slate']
   .map((id) => getElement(id, HTMLElement));
+const productCard = new ProductCard(getElement('card', HTMLAnchorElement));
 const parameters = new URLSearchParams(location.search);
 const channel = parameters.get('channel')?.trim();
 const token = parameters.get('token');
@@ -122,6 +124,7 @@ function startPlayer(channel) {
     const marksText = player.marks.map(formatMark).filter(Boolean).join(', ');
     setText(fallbackLabel, performance.now() < notice.endTime ? notice.text : marksText);
     setText(overlayLabel, player.overlayText);
+    productCard.showData(player.metadata, player.language ?? '');
     slate.hidden = player.state in PROBLEM_TEXTS || !player.marks.some(({ track, content }) => track === 'video' && content === 'withheld');
     if (listedLanguages !== player.languages) {
       listedLanguages = player.languages;

@@ -34,12 +34,15 @@
  * @property {boolean} isStalled Whether the source holds the picture for lack of media, which the element does not report.
  * @property {() => Mark[]} updateMarks Returns the marks at the element's position.
  * @property {import('./overlay_texts.js').OverlayTexts} overlayTexts
+ * @property {import('./cue_list.js').CueList} cues
  * @property {() => void} applySettings
  * @property {() => void} stopLoading Keeps the picture.
  * @property {() => void} destroy
  */
 
 export const RETRY_DELAY_MS = 1000;
+/** The next media is of another broadcast. @type {(Problem | null)[]} */
+export const BROADCAST_END_PROBLEMS = ['offline', 'ended', 'stopped'];
 export const IS_FIREFOX = /Gecko\//.test(globalThis.navigator?.userAgent);
 // Firefox reports its position up to 40 ms late, so a shorter seek during playback can return to an earlier frame.
 export const MIN_SEEK_DISTANCE_S = 0.08;

@@ -15,7 +15,7 @@ import { getTokenProblem, RETRY_DELAY_MS } from './source.js';
 /**
  * @import { Bundle, Cursor, EdgeEvent } from './edge_connection.js'
  * @import { EdgeList } from './edge_list.js'
- * @import { ChannelDescription, LostRange, Refusal } from './messages.js'
+ * @import { ChannelDescription, EncodedCue, LostRange, Refusal } from './messages.js'
  * @import { Problem } from './source.js'
  *
  * @typedef {object} StreamListener
@@ -25,6 +25,7 @@ import { getTokenProblem, RETRY_DELAY_MS } from './source.js';
  * @property {() => void} onBlocked No WebSocket has ever opened, even at an edge that answers over HTTP.
  * @property {(bundle: Bundle) => void} onBundle
  * @property {(range: LostRange) => void} onLoss A takeover has found no copy of these units.
+ * @property {(cues: EncodedCue[]) => void} onCues Two connections may both deliver them.
  * @property {(problem: Problem) => void} onProblem It lasts until the next bundle.
  */
 
@@ -227,6 +228,8 @@ export class StreamClient {
         return this.#listener.onDescription(event);
       case 'bundle':
         return this.#handleBundle(connection, event);
+      case 'cues':
+        return connection.cursor?.incarnation === this.#cursor?.incarnation && this.#listener.onCues(event.cues);
       case 'skip':
         return this.#handleSkip(connection, event);
       case 'heartbeat':

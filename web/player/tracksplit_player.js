@@ -1,11 +1,12 @@
 // Plays a channel in a <video> element. docs/integrating/player.md describes the interface.
 
+import { CueDispatcher } from './cue_dispatcher.js';
 import { EdgeList } from './edge_list.js';
 import { FramePositions } from './frame_positions.js';
 import { FrameSource } from './frame_source.js';
 import { HlsPosition } from './hls_continuity.js';
 import { HlsSource } from './hls_source.js';
-import { MediaSourceClass } from './source.js';
+import { BROADCAST_END_PROBLEMS, MediaSourceClass } from './source.js';
 import { watchForStop } from './stop_watcher.js';
 
 /**
@@ -18,9 +19,9 @@ export const DELAYS = /** @type {const} */ (['smooth', 'default', 'lowest']);
 const FINAL_PROBLEMS = ['token-missing', 'token-invalid', 'token-expired', 'token-revoked'];
 
 /**
- * Fires "change" when `state`, `languages`, `language`, `showsCaptions`, `overlayText` or `marks` may have changed, and
+ * Fires "change" when `state`, `languages`, `language`, `showsCaptions`, `overlayText`, `metadata` or `marks` may have changed, and
  * "languagerefused", whose `detail` is a Problem, when its token does not allow a change of language.
- * "medialost" has a LostRange.
+ * "medialost" has a LostRange, and "metadata" a Cue.
  */
 export class TracksplitPlayer extends EventTarget {
   /** @type {Language[]} */
@@ -34,6 +35,10 @@ export class TracksplitPlayer extends EventTarget {
   #edges;
   #framePositions = new FramePositions();
   #hlsPosition = new HlsPosition();
+  #cues = new CueDispatcher((detail) => {
+    this.dispatchEvent(new CustomEvent('metadata', { detail }));
+    this.#reportChange();
+  });
   /** @type {Source | null} */
   #source = null;
   /** @type {PlaybackState} */
@@ -42,6 +47,7 @@ export class TracksplitPlayer extends EventTarget {
   #problem = null;
   /** @type {(() => void) | null} */
   #endStopWatch = null;
+  #hasBroadcastEnded = false;
   #lifetime = new AbortController();
 
   /** @param {HTMLVideoElement} video @param {Partial<Settings> & {channel: string}} options */
@@ -63,6 +69,7 @@ export class TracksplitPlayer extends EventTarget {
       this.marks = this.#source?.updateMarks() ?? [];
       this.#reportChange();
     });
+    this.#cues.followVideo(video, () => this.#source?.cues, this.#lifetime.signal);
     this.playLive();
   }
 
@@ -104,6 +111,11 @@ export class TracksplitPlayer extends EventTarget {
     return this.#source?.overlayTexts.getText(this.#video.currentTime, this.language ?? '') ?? '';
   }
 
+  /** The data of the latest JSON cue up to the shown frame, or null. */
+  get metadata() {
+    return this.#cues.currentCues.get('json')?.data ?? null;
+  }
+
   get showsCaptions() {
     return this.#settings.showsCaptions;
   }
@@ -121,7 +133,11 @@ export class TracksplitPlayer extends EventTarget {
     if (!isSupported) return;
     /** @type {SourceListener} */
     const listener = {
-      onAttach: () => this.#startPlayback(),
+      onAttach: () => {
+        if (this.#hasBroadcastEnded) this.#cues.reset();
+        this.#hasBroadcastEnded = false;
+        this.#startPlayback();
+      },
       onProblem: (problem) => this.#handleProblem(problem),
       onChange: () => this.#reportChange(),
       onLanguageRefused: (detail) => this.dispatchEvent(new CustomEvent('languagerefused', { detail })),
@@ -179,6 +195,8 @@ export class TracksplitPlayer extends EventTarget {
   /** @param {Problem | null} problem */
   #handleProblem(problem) {
     this.#problem = problem;
+    this.#hasBroadcastEnded ||= BROADCAST_END_PROBLEMS.includes(problem);
+    if (problem === 'stopped') this.#cues.reset();
     if (FINAL_PROBLEMS.includes(problem)) this.#destroySource();
     else if (problem === 'stopped' || (problem && problem !== 'reconnecting' && this.#video.readyState === 0)) this.#detachMedia();
     this.#reportChange();
