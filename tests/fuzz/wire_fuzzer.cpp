@@ -5,9 +5,11 @@
 
 #include "base/core/check.h"
 #include "base/net/frame_splitter.h"
+#include "protocol/client/cue_messages.h"
 #include "protocol/peer/activity_messages.h"
 #include "protocol/peer/channel_rank.h"
 #include "protocol/peer/control_messages.h"
+#include "protocol/peer/cue_messages.h"
 #include "protocol/peer/lease_messages.h"
 #include "protocol/peer/link_messages.h"
 #include "protocol/peer/reachability_messages.h"
@@ -70,7 +72,9 @@ constexpr auto all_message_checks = message_checks<
     SwitchServer, ServerBusy, MergerLag, ReplayOffer, ReplayRequest, ReplayUnit, ReplayEnd, PublishReplayEnd,
     IngestSealed, ReplayFinished, LogBehind, UnitsLost, PublishTerm, PublishReplayRequest, PublishReplayUnit,
     CheckStage, CheckStageReply, ReportActivity, RepeatActivity, ReportUnreachable, EventQuery, EventPage,
-    WatchNames, WatchConfirmed, FetchName, NameEntries, ViewBuckets, MergerChannels, LogEntry>;
+    WatchNames, WatchConfirmed, FetchName, NameEntries, ViewBuckets, MergerChannels, BundleCues,
+    TimelineUpdate, PublishCue, PublishCueOutcome, PublishKeptCue, SubmitCue, InputCue, InputCueOutcome,
+    ReplayCues, LogEntry>;
 
 /// Returns the frames of `stream`, encoded again, and the text of the error that ended it.
 std::string split_stream(const Bytes& stream, size_t read_size) {

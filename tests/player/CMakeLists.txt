@@ -1,5 +1,6 @@
 add_test(NAME player.units COMMAND node --test ${CMAKE_CURRENT_SOURCE_DIR}/stream_client_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/frame_source_test.mjs
+                                   ${CMAKE_CURRENT_SOURCE_DIR}/cue_dispatcher_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/delay_controller_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/playback_steering_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/segment_prefetcher_test.mjs
@@ -39,5 +40,9 @@ foreach(name faults encoders weak_link takeover return)
   set_property(TEST player.firefox.${name} APPEND PROPERTY LABELS extended)
 endforeach()
 add_browser_tests(viewer_test.py chromium edge hls page)
+add_browser_tests(cue_test.py chromium cues thousand_cues card)
+add_browser_tests(cue_test.py firefox cues card)
+set_property(TEST player.chromium.thousand_cues player.firefox.cues player.firefox.card APPEND PROPERTY LABELS extended)
+set_property(TEST player.chromium.thousand_cues PROPERTY TIMEOUT 600)
 add_browser_tests(dubbing_test.py chromium dubbing delayed_language)
 set_property(TEST player.chromium.dubbing player.chromium.delayed_language APPEND PROPERTY LABELS extended)

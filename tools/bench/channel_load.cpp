@@ -16,6 +16,9 @@ ChannelLoad::ChannelLoad(LoadContext& context, const ChannelModel& channel)
       channel_(channel),
       measurements_(context.recorder.measurements),
       ledger_(channel, measurements_.violations),
+      cues_([this](Violation kind, const std::string& detail) {
+        measurements_.violations.add(kind, channel_.get_name(), "{}", detail);
+      }),
       timer_(context.runtime.create_timer([this] { send_due_units(); })),
       session_end_{channel.get_restart_sequence(Source::video), channel.get_restart_sequence(Source::audio)},
       next_due_times_{channel.get_due_time(Source::video, 0), channel.get_due_time(Source::audio, 0)} {
@@ -38,7 +41,8 @@ void ChannelLoad::start_publisher(const ChannelRequest& request) {
           .on_outcome = std::bind_front(&ChannelLoad::handle_outcome, this),
           .on_finished = std::bind_front(&ChannelLoad::handle_publisher_finished, this),
           .on_interrupted = [this](const Error& cause) { last_interruption_ = cause.message; },
-          .on_suspension = std::bind_front(&ChannelLoad::handle_suspension, this)});
+          .on_suspension = std::bind_front(&ChannelLoad::handle_suspension, this),
+          .on_cue_outcome = std::bind_front(&ChannelLoad::handle_cue_outcome, this)});
 }
 
 bool ChannelLoad::restart_publisher() {
@@ -101,6 +105,7 @@ std::optional<Duration> ChannelLoad::apply_outages(Duration now) {
 bool ChannelLoad::send_unit(Source source, Duration now) {
   Unit unit = channel_.make_unit(source, sent_counts_[source]);
   const SourceTime timestamp = unit.timestamp;
+  if (source == Source::video) send_due_cue(unit);
   if (!publisher_->publish(std::move(unit))) return false;
   if (source == Source::video) sample_frame(FramePoint::published, incarnation_, timestamp);
   if (now >= context_.recorder.plan.scenario.warmup) {
@@ -109,6 +114,19 @@ bool ChannelLoad::send_unit(Source source, Duration now) {
   ++sent_counts_[source];
   update_due_time(source);
   return true;
+}
+
+void ChannelLoad::send_due_cue(const Unit& frame) {
+  const uint32_t interval = channel_.get_group().cue_interval_frames;
+  const uint64_t id = sent_counts_.video + 1;
+  // A refused cue is not expected at any viewer, and confirmed_cue_count shows it.
+  if (interval != 0 && id % interval == 0)
+    std::ignore =
+        publisher_->publish_cue({id, frame.timestamp, CueKind::json, fmt::format(R"({{"frame":{}}})", id)});
+}
+
+void ChannelLoad::handle_cue_outcome(const Cue& cue, const std::string& refusal) {
+  if (refusal.empty() && viewers_.size() == verifiers_.size()) cues_.record_confirmation(cue);
 }
 
 void ChannelLoad::handle_accepted(ChannelId incarnation, const std::string& address) {
@@ -139,13 +157,15 @@ void ChannelLoad::handle_accepted(ChannelId incarnation, const std::string& addr
 void ChannelLoad::start_viewer(size_t language_index) {
   OutputVerifier& verifier = verifiers_[language_index];
   const size_t index = verifier.add_incarnation(incarnation_);
+  const std::optional<size_t> cue_index = index == 0 ? std::optional(cues_.add_viewer()) : std::nullopt;
   Viewer::Handlers handlers{
       .on_accepted =
           [&verifier, index](const WatchAccepted& accepted, const std::string& address) {
             verifier.handle_accepted(index, accepted.cursor, address);
           },
       .on_bundle =
-          [this, &verifier, index](const Bundle& bundle) {
+          [this, &verifier, index, cue_index](const Bundle& bundle) {
+            if (cue_index) cues_.record_bundle(*cue_index, bundle);
             channel_.visit_renumbered(bundle, [&](const Bundle& renumbered) {
               verifier.handle_bundle(index, renumbered, context_.clock.now());
             });
@@ -166,7 +186,11 @@ void ChannelLoad::start_viewer(size_t language_index) {
           [this, &verifier, index](const ChannelSuspension& suspension) {
             verifier.handle_suspension(index, !suspension.reason.empty(), context_.clock.now());
           },
-      .on_loss = [&verifier](const UnitsLost&) { verifier.handle_loss(); }};
+      .on_loss =
+          [this, &verifier](const UnitsLost& loss) {
+            verifier.handle_loss();
+            for (const LostRange& range : loss.ranges) cues_.record_loss(range);
+          }};
   ++open_viewer_count_;
   viewers_.push_back(std::make_unique<Viewer>(
       context_.runtime,
@@ -258,6 +282,8 @@ void ChannelLoad::close() {
   if (std::exchange(is_closed_, true)) return;
   if (admission_time_) {
     ledger_.check_completeness(sent_counts_);
+    measurements_.confirmed_cue_count += cues_.get_confirmed_count();
+    measurements_.verified_cue_count += cues_.check_completeness();
     for (const Source source : all_sources) {
       for (const SequenceSet::Range& range : ledger_.get_rejected_units(source).get_ranges())
         measurements_.rejected_ranges.push_back({channel_.get_index(), source, range.first, range.end});

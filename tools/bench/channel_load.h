@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "bench/cue_checker.h"
 #include "bench/load_context.h"
 #include "bench/output_verifier.h"
 #include "client/viewer.h"
@@ -31,6 +32,8 @@ class ChannelLoad final : public LoadClient {
 
   void handle_accepted(ChannelId incarnation, const std::string& address);
   void handle_outcome(const Unit& unit, UnitOutcome outcome, std::optional<RejectReason> reason);
+  void send_due_cue(const Unit& frame);
+  void handle_cue_outcome(const Cue& cue, const std::string& refusal);
   void handle_suspension(const ChannelSuspension& suspension);
   void handle_publisher_finished(const std::optional<Error>& error);
   void start_viewer(size_t language_index);
@@ -40,6 +43,8 @@ class ChannelLoad final : public LoadClient {
   const ChannelModel& channel_;
   Measurements& measurements_;
   ChannelLedger ledger_;
+  /// Only for the first incarnation.
+  CueChecker cues_;
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<Publisher> publisher_;
   std::deque<OutputVerifier> verifiers_;

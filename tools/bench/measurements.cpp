@@ -16,10 +16,11 @@ void Measurements::merge(const Measurements& other) {
   using Self = Measurements;
   violations.merge(other.violations);
   for (const auto counter :
-       {&Self::acked_unit_count, &Self::delivered_unit_count, &Self::admitted_channel_count,
-        &Self::refused_channel_count, &Self::ended_channel_count, &Self::suspended_channel_count,
-        &Self::viewer_disconnect_count, &Self::viewer_refusal_count, &Self::verified_unit_count,
-        &Self::fallback_count, &Self::bystander_fallback_count, &Self::received_size}) {
+       {&Self::acked_unit_count, &Self::delivered_unit_count, &Self::confirmed_cue_count,
+        &Self::verified_cue_count, &Self::admitted_channel_count, &Self::refused_channel_count,
+        &Self::ended_channel_count, &Self::suspended_channel_count, &Self::viewer_disconnect_count,
+        &Self::viewer_refusal_count, &Self::verified_unit_count, &Self::fallback_count,
+        &Self::bystander_fallback_count, &Self::received_size}) {
     this->*counter += other.*counter;
   }
   suspended_time += other.suspended_time;

@@ -65,6 +65,8 @@ struct Measurements {
 
   uint64_t acked_unit_count = 0;
   uint64_t delivered_unit_count = 0;
+  uint64_t confirmed_cue_count = 0;
+  uint64_t verified_cue_count = 0;
   uint64_t admitted_channel_count = 0;
   uint64_t refused_channel_count = 0;
   uint64_t ended_channel_count = 0;

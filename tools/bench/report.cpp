@@ -30,6 +30,8 @@ void add_client_metrics(Json& report, const Measurements& measured) {
   report.update(Json{
       {"acked_unit_count", measured.acked_unit_count},
       {"delivered_unit_count", measured.delivered_unit_count},
+      {"confirmed_cue_count", measured.confirmed_cue_count},
+      {"verified_cue_count", measured.verified_cue_count},
       {"admitted_channel_count", measured.admitted_channel_count},
       {"refused_channel_count", measured.refused_channel_count},
       {"ended_channel_count", measured.ended_channel_count},

@@ -122,6 +122,7 @@ ChannelGroup read_channel_group(const ConfigTable& table) {
   table.read("clock_drift_ppm", group.clock_drift_ppm, -5e5, 5e5);
   table.read("send_jitter_ms", group.send_jitter, 0us, 1min);
   table.read("playout_delay_ms", group.playout_delay, 0us, 1h);
+  table.read("cue_interval_frames", group.cue_interval_frames, 0, 1'000'000);
   table.read("audio_send_lag_ms", group.audio_send_lag, -1h, 1h);
   return group;
 }

@@ -63,6 +63,8 @@ struct ChannelGroup {
   Duration send_jitter{};
   Duration playout_delay{};
   Duration audio_send_lag{};
+  /// The publisher sends a cue with one in this many frames; zero sends none.
+  uint32_t cue_interval_frames = 0;
   /// What the request states instead of the rates that are sent.
   std::optional<double> declared_video_kbps;
   std::optional<FrameRate> declared_frame_rate;

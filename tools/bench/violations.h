@@ -29,9 +29,12 @@ enum class Violation : uint8_t {
   premature_end,
   needless_suspension,
   wrong_survivor,
+  missing_cue,
+  duplicate_cue,
+  mistimed_cue,
 };
 
-inline constexpr std::array<std::string_view, 18> violation_names{"skew",
+inline constexpr std::array<std::string_view, 21> violation_names{"skew",
                                                                   "timestamp_regression",
                                                                   "stale_epoch",
                                                                   "wrong_pairing",
@@ -48,7 +51,10 @@ inline constexpr std::array<std::string_view, 18> violation_names{"skew",
                                                                   "stall",
                                                                   "premature_end",
                                                                   "needless_suspension",
-                                                                  "wrong_survivor"};
+                                                                  "wrong_survivor",
+                                                                  "missing_cue",
+                                                                  "duplicate_cue",
+                                                                  "mistimed_cue"};
 
 /// Counts every violation and keeps the details of the first few of each kind.
 struct ViolationLog {

@@ -21,6 +21,8 @@ struct StatusDocument {
   nlohmann::json gauges = nlohmann::json::object();
   /// Of durations; exported only as metrics.
   std::map<std::string, prometheus::ClientMetric> histograms;
+  /// By channel name: further gauges, exported only as metrics with the label `channel`.
+  std::map<std::string, nlohmann::json> channel_gauges;
   /// The role's further members of the JSON object.
   nlohmann::json details = nlohmann::json::object();
 };

@@ -34,6 +34,8 @@ struct HttpResponse {
   std::vector<std::pair<std::string, std::string>> headers;
   /// Concatenated without copying.
   std::vector<Bytes> body;
+  /// Declines the keep-alive that the request has asked for.
+  bool closes_connection = false;
 
   static HttpResponse from_text(unsigned status, std::string_view text) {
     return {.status = status, .body = {Bytes::copy_from(text)}};

@@ -67,6 +67,7 @@ class HttpServer::Session {
 
   void send_response(const HttpResponse& response) {
     if (!std::exchange(is_awaiting_response_, false)) return;
+    is_last_request_ |= response.closes_connection;
     size_t body_size = 0;
     for (const Bytes& bytes : response.body) body_size += bytes.size();
     fmt::memory_buffer head;

@@ -97,13 +97,17 @@ void CueForwarder::handle_message(const PublishCue& message) {
           check_limits(cue, cue.timestamp - get_input_time().value_or(cue.timestamp), publisher_budget_))
     return writer_.send_message(PublishCueOutcome{cue, refusal->message});
   requests_.push_back({{.cue = cue}});
-  if (has_acknowledged_unit_) record_acknowledgement();
+  send_publisher_cues();
 }
 
 void CueForwarder::record_acknowledgement() {
+  has_acknowledged_unit_ = history_.get_settled().timestamp_offset && get_input_time();
+  send_publisher_cues();
+}
+
+void CueForwarder::send_publisher_cues() {
   const std::optional<Duration> offset = history_.get_settled().timestamp_offset;
-  if (!offset || !get_input_time()) return;
-  has_acknowledged_unit_ = true;
+  if (!offset) return;
   for (Request& request : requests_) {
     if (request.state != Request::State::awaiting_offset) continue;
     request.input.cue.timestamp += *offset;

@@ -58,6 +58,8 @@ class CueForwarder {
   SourceTime get_next_timestamp() const;
   /// Returns why the cluster cannot take `cue`, whose timestamp is `lead` after the input.
   std::optional<AdminReply> check_limits(const Cue& cue, Duration lead, RetryBudget& budget) const;
+  /// Those that wait for the offset of the session, once that is known.
+  void send_publisher_cues();
   void send_to_leader(const Request& request) const;
 
   const Runtime& runtime_;

@@ -27,6 +27,8 @@ ChannelWorkload::ChannelWorkload(Simulation& simulation, SimulatedCluster& clust
       holders_(simulation, cluster, publisher_host_),
       admission_retry_timer_(publisher_host_.create_timer([this] { start_publisher(); })) {
   cluster.add_entry_observer(std::bind_front(&ChannelWorkload::handle_entry, this));
+  if (options_.cue_interval > 0us)
+    cues_.emplace(simulation, cluster, options_.request.name, options_.cue_interval, violations);
   if (options_.start_delay == 0us) {
     start_publisher();
   } else {
@@ -91,6 +93,7 @@ void ChannelWorkload::check_end_state() {
                     options_.request.name, get_outcome_count(UnitOutcome::unknown));
   }
   check_lost_units_are_kept();
+  if (cues_ && incarnations_.size() == 1) cues_->get_checker().check_completeness();
   for (const ViewerRecord& record : viewers_) {
     checker_.check_completeness(record.history, record.is_finished && !record.has_expired);
     if (record.is_finished) continue;
@@ -152,6 +155,10 @@ void ChannelWorkload::start_publisher() {
               [this](const ChannelSuspension& suspension) {
                 service_.record_suspension(!suspension.reason.empty(), simulation_.get_time());
               },
+          .on_cue_outcome =
+              [this](const Cue& cue, const std::string& refusal) {
+                if (refusal.empty()) cues_->get_checker().record_confirmation(cue);
+              },
       });
 }
 
@@ -174,8 +181,10 @@ void ChannelWorkload::handle_entry(NodeId node, ChannelId channel, LogIndex inde
     log_.record_takeover(channel, entry.term, replica.get_last_entry().term, *generation);
     return holders_.record_takeover(channel, *generation);
   }
-  for (const LostRange& range : loss->ranges)
+  for (const LostRange& range : loss->ranges) {
     checker_.record_loss(channel, range, std::bind_front(&UnitHolders::find_holder, &holders_));
+    if (cues_) cues_->get_checker().record_loss(range);
+  }
 }
 
 void ChannelWorkload::handle_accepted(ChannelId incarnation) {
@@ -197,6 +206,7 @@ void ChannelWorkload::handle_accepted(ChannelId incarnation) {
     for (const Source source : all_sources) rates[source].unit_interval += Duration(session_count_);
     ++session_count_;
     generator_.emplace(publisher_host_, rates, options_.source, [this](const Unit& unit) {
+      if (cues_) cues_->send_due_cue(*publisher_, unit);
       TRACKSPLIT_CHECK(publisher_->publish(unit));
       checker_.record_published_unit(unit);
       holders_.sample_faults();
@@ -239,6 +249,7 @@ void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> curs
   const size_t number = viewers_.size() - 1;
   record.history = {.viewer_index = number, .output_index = output_index, .is_recording = cursor.has_value()};
   record.is_pinned = cursor.has_value();
+  if (cues_) cues_->get_checker().add_viewer();
   record.cursor_time = incarnation_start_time_;
   record.start_time = simulation_.get_time();
   if (cursor) checker_.record_acceptance(record.history, cursor->incarnation);
@@ -295,6 +306,7 @@ void ChannelWorkload::record_gap(ViewerRecord& record) const {
 
 void ChannelWorkload::handle_bundle(ViewerRecord& record, const Bundle& bundle) {
   checker_.record_bundle(record.history, bundle);
+  if (cues_) cues_->get_checker().record_bundle(record.history.viewer_index, bundle);
   const Duration time = simulation_.get_time();
   record_gap(record);
   record.last_bundle_time = time;

@@ -3,6 +3,7 @@
 #include "bench/shortage_checker.h"
 #include "client/viewer.h"
 #include "simulation/cluster/channel_checker.h"
+#include "simulation/cluster/cue_workload.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "simulation/cluster/source_generator.h"
 #include "simulation/cluster/unit_holders.h"
@@ -23,6 +24,8 @@ struct WorkloadOptions {
   bool has_live_viewer = false;
   /// The publisher connects as the RTMP and SRT gateway does.
   bool is_backup = false;
+  /// Zero sends no cues.
+  Duration cue_interval{};
 };
 
 /// The publisher and viewers of one channel. Every incarnation gets one viewer per output that reads it from
@@ -67,6 +70,7 @@ class ChannelWorkload {
   size_t count_lossy_takeovers() const;
   /// The acknowledged units that a LossRecord names.
   size_t count_lost_units() const { return checker_.list_lost_units().size(); }
+  size_t count_confirmed_cues() { return cues_.value().get_checker().get_confirmed_count(); }
   uint32_t get_session_count() const { return session_count_; }
   const std::deque<ViewerRecord>& get_viewers() const { return viewers_; }
   uint64_t get_outcome_count(UnitOutcome outcome) const { return outcome_counts_[to_integer(outcome)]; }
@@ -126,6 +130,7 @@ class ChannelWorkload {
   SimulatedRuntime& publisher_host_;
   SimulatedRuntime& viewer_host_;
   UnitHolders holders_;
+  std::optional<CueWorkload> cues_;
 
   std::unique_ptr<Publisher> publisher_;
   std::unique_ptr<Timer> admission_retry_timer_;

@@ -339,6 +339,17 @@ RunPlan create_congested_takeover_plan(uint64_t seed) {
   return plan;
 }
 
+RunPlan create_cue_plan(uint64_t seed) {
+  using enum FaultProfile;
+  Random random(seed);
+  RunPlan plan =
+      create_run_plan(seed, draw_one_of(random, {mergers, mixed, mixed, disk_losses, churn, double_failures,
+                                                 triple_failures, playout_delays, sentences}));
+  for (WorkloadOptions& workload : plan.workloads)
+    workload.cue_interval = draw_one_of(random, {110ms, 700ms});
+  return plan;
+}
+
 RunPlan create_triple_failure_plan(uint64_t seed) {
   RunPlan plan = create_run_plan(seed, FaultProfile::double_failures);
   plan.faults.failed_replica_count = 3;
@@ -351,6 +362,7 @@ RunPlan create_run_plan(uint64_t seed, std::optional<FaultProfile> profile) {
   if (profile == FaultProfile::sentences) return create_sentence_plan(seed);
   if (profile == FaultProfile::playout_delays) return create_playout_delay_plan(seed);
   if (profile == FaultProfile::congested_takeovers) return create_congested_takeover_plan(seed);
+  if (profile == FaultProfile::cues) return create_cue_plan(seed);
   if (profile == FaultProfile::triple_failures) return create_triple_failure_plan(seed);
   Random random(~seed);
   using enum FaultProfile;

@@ -36,14 +36,16 @@ enum class FaultProfile : uint8_t {
   /// A run of `double_failures` on links that can hardly carry the channels, with repeated takeovers,
   /// between which publishers change their ingest.
   congested_takeovers,
+  /// A run of another profile whose channels get cues.
+  cues,
 };
 
 /// Indexed by FaultProfile.
-inline constexpr std::array<std::string_view, 13> fault_profile_names{
+inline constexpr std::array<std::string_view, 14> fault_profile_names{
     "processors",           "mergers",   "mixed",           "disk_losses",
     "wipes_and_rollbacks",  "churn",     "double_failures", "shortages",
     "shortages_and_faults", "sentences", "playout_delays",  "triple_failures",
-    "congested_takeovers"};
+    "congested_takeovers",  "cues"};
 
 /// Everything about a run that its seed decides in advance.
 struct RunPlan {

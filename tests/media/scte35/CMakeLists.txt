@@ -1,0 +1,1 @@
+add_component_test(scte35 tracksplit_scte35)
