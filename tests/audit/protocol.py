@@ -322,6 +322,14 @@ def decode_message(frame: bytes) -> ServerMessage | None:
         case 1, 43:
             message = UnitsLost(tuple(LostRange(*reader.read_fields("<Bqq"))
                                       for _ in range(reader.read_integer())))
+        case 1, 45 | 46:
+            # BundleCues and TimelineUpdate, which a client may skip.
+            for _ in range(reader.read_integer()):
+                reader.read_fields("<QqB")
+                reader.read_bytes()
+            if message_type == 46 and reader.read_integer("<B"):
+                reader.read_integer("<q")
+            message = None
         case _:
             raise ValueError(f"undocumented frame: {version=} {message_type=}")
     if not reader.offset == body_size == len(reader.body):
