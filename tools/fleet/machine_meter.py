@@ -43,7 +43,10 @@ def read_machine_counters() -> Counters:
         line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:")
     )
     tcp_counters = dict(zip(names, values))
+    interface_lines = Path("/proc/net/dev").read_text().splitlines()[2:]
+    interface_rows = (line.replace(":", " ").split() for line in interface_lines)
     return {
+        "sent_bytes": max((int(row[9]) for row in interface_rows if row[0] != "lo"), default=0),
         "busy_s": sum(times_s[:3]) + times_s[5] + times_s[6],
         "idle_s": times_s[3],
         "iowait_s": times_s[4],
@@ -63,12 +66,16 @@ def read_counters(process_ids: dict[str, int]) -> dict[str, Counters]:
 
 
 def measure_machine(plan: FleetPlan, process_ids: dict[str, int]) -> dict[str, Any]:
-    """Returns the rates of the processes that ran throughout, and pauses as (monotonic_us, duration_us)."""
+    """Returns the rates of the processes that ran throughout, pauses as (monotonic_us, duration_us), and
+    the machine's counters at each second of the run."""
     plan.sleep_until(plan.warmup_s)
     start_counters = read_counters(process_ids)
     start_time = time.monotonic()
     pauses = []
-    while plan.get_time() < plan.duration_s - 1:
+    counters_by_second: dict[int, Counters] = {}
+    while (time_s := plan.get_time()) < plan.duration_s - 1:
+        if int(time_s) not in counters_by_second:
+            counters_by_second[int(time_s)] = read_machine_counters()
         probe_time = time.monotonic()
         time.sleep(PROBE_INTERVAL_S)
         if (lateness_s := time.monotonic() - probe_time - PROBE_INTERVAL_S) > MIN_PAUSE_S:
@@ -81,4 +88,4 @@ def measure_machine(plan: FleetPlan, process_ids: dict[str, int]) -> dict[str, A
         for name, counters in read_counters(process_ids).items()
         if name in start_counters
     }
-    return {"elapsed_s": elapsed_s, "rates": rates, "pauses": pauses}
+    return {"elapsed_s": elapsed_s, "rates": rates, "pauses": pauses, "counters_by_second": counters_by_second}

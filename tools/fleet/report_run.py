@@ -300,6 +300,16 @@ def print_usage(machines: list[Record]) -> None:
     )
 
 
+def compute_step_rates(machines: list[Record], step: int, key: str) -> list[float]:
+    """Returns the increase of a counter per second, on each machine with nodes that was measured in `step`."""
+    first, last = (str(index * TIMELINE_STEP_S) for index in (step, step + 1))
+    return [
+        (counters[last][key] - counters[first][key]) / TIMELINE_STEP_S
+        for machine in machines
+        if machine["nodes"] and {first, last} <= (counters := machine["counters_by_second"]).keys()
+    ]
+
+
 def print_timeline(machines: list[Record]) -> None:
     points, chain_delays = defaultdict(list), defaultdict(list)
     for machine in machines:
@@ -315,6 +325,8 @@ def print_timeline(machines: list[Record]) -> None:
             "p99",
             "Longest, ms",
             "5 bare hops: p50 / p99 / longest",
+            "Machines (half / 90% / largest): Mbit/s",
+            "TCP segments a second",
         ),
         [
             (
@@ -325,6 +337,8 @@ def print_timeline(machines: list[Record]) -> None:
                     for name, share in (("p50", 0.5), ("p99", 0.5), ("max", 1))
                 ),
                 format_quantiles(chain_delays[step], (0.5, 0.99, 1)),
+                format_quantiles(rate * 8e-6 for rate in compute_step_rates(machines, step, "sent_bytes")),
+                format_quantiles(compute_step_rates(machines, step, "segment_count")),
             )
             for step, group in sorted(points.items())
         ],

@@ -25,7 +25,7 @@ from node_runner import NodeRunner
 from shared_clock import measure_offsets, read_clock_us, serve_clock
 from trace_exchange import check_partition, serve_partitions
 
-MAX_LOG_BYTES = 600_000
+MAX_LOG_BYTES = 4_000_000
 
 
 def run_shard(plan: FleetPlan, shard_index: int, work_directory: Path, process_ids: dict[str, int]) -> None:
