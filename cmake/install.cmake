@@ -5,11 +5,12 @@ add_custom_target(programs)
 add_dependencies(programs tracksplit tracksplit_fault_shim stage_programs)
 install(TARGETS tracksplit tracksplit-bench)
 install(TARGETS tracksplit_fault_shim DESTINATION ${CMAKE_INSTALL_LIBDIR}/tracksplit)
+install(PROGRAMS deploy/host.sh DESTINATION sbin RENAME tracksplit-host)
 install(FILES deploy/systemd/tracksplit@.service DESTINATION lib/systemd/system)
 install(FILES deploy/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME tracksplit.conf)
 install(FILES README.md CHANGELOG.md LICENSE DESTINATION share/doc/tracksplit)
 install(DIRECTORY docs DESTINATION share/doc/tracksplit)
-install(DIRECTORY deploy/examples deploy/monitoring deploy/nginx scenarios DESTINATION share/tracksplit)
+install(DIRECTORY deploy/examples deploy/helm deploy/image deploy/monitoring deploy/nginx scenarios DESTINATION share/tracksplit)
 
 # The client library: find_package(tracksplit), then link tracksplit::client.
 # Programs may include the base layer's headers with or without "base/".

@@ -20,6 +20,8 @@ struct NodeOptions {
   std::string listen_address = "127.0.0.1:0";
   /// The host that other nodes and clients dial; empty uses the bound host.
   std::string advertised_host;
+  /// The host that clients dial, if they cannot reach `advertised_host`.
+  std::string public_host;
   /// For an ingest's publishers, an edge's viewers, or a coordinator's admin requests, whose channel is
   /// empty. Null allows everyone.
   TokenCheck check_token;
@@ -34,6 +36,10 @@ struct NodeOptions {
   std::string get_advertised_address(const std::string& bound_address) const {
     if (advertised_host.empty()) return bound_address;
     return advertised_host + ':' + std::to_string(split_address(bound_address).port);
+  }
+  std::string get_public_address(const std::string& bound_address) const {
+    if (public_host.empty()) return get_advertised_address(bound_address);
+    return public_host + ':' + std::to_string(split_address(bound_address).port);
   }
 };
 

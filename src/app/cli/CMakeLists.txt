@@ -10,7 +10,7 @@ add_executable(tracksplit ${sources})
 target_precompile_headers(tracksplit PRIVATE <CLI/CLI.hpp> <spdlog/spdlog.h>)
 target_link_libraries(tracksplit PRIVATE nlohmann_json::nlohmann_json OpenSSL::Crypto)
 foreach(component IN ITEMS admin command_line config coordinator directory edge etcd hls ingest launcher gateway merger
-                           processor security stage storage whip)
+                           deployment processor security stage storage whip)
   target_link_libraries(tracksplit PRIVATE tracksplit_${component})
 endforeach()
 

@@ -14,6 +14,7 @@ void add_watch_command(CLI::App& app);
 void add_admin_commands(CLI::App& app);
 void add_show_command(CLI::App& app);
 void add_pipeline_command(CLI::App& app);
+void add_configure_command(CLI::App& app);
 void add_credentials_command(CLI::App& app);
 void add_token_command(CLI::App& app);
 /// Adds "revoke" and "allow" to the command "token".

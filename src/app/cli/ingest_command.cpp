@@ -197,7 +197,7 @@ void run_ingest(const IngestFlags& flags) {
   MediaGatewayOptions gateway = make_gateway_options(runner, flags, options);
   std::optional<OtherIngestList> other_ingests;
   if (!flags.whip.listen_address.empty()) {
-    options.whip_address = options.node.get_advertised_address(flags.whip.listen_address);
+    options.whip_address = options.node.get_public_address(flags.whip.listen_address);
     other_ingests.emplace(runner.get_loop(), runner.get_directory());
     gateway.server_factories.push_back(
         make_whip_server_factory(make_whip_options(runner, flags, *other_ingests)));

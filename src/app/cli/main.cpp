@@ -9,7 +9,8 @@ void add_commands(CLI::App& app, char** arguments) {
   using namespace tracksplit;
   const std::pair<const char*, std::vector<void (*)(CLI::App&)>> groups[] = {
       {"Use a cluster", {add_local_command, add_publish_command, add_watch_command}},
-      {"Operate a cluster", {add_admin_commands, add_credentials_command, add_token_command}},
+      {"Operate a cluster",
+       {add_admin_commands, add_configure_command, add_credentials_command, add_token_command}},
       {"Run a node",
        {add_coordinator_command, add_ingest_command, add_merger_command, add_processor_command,
         add_edge_command}}};

@@ -28,6 +28,13 @@ void require_advertised_host(const NodeOptions& node) {
   }
 }
 
+std::string validate_host(const std::string& host) {
+  const bool has_port = host.find(':') != std::string::npos && host.find(':') == host.rfind(':');
+  return host.empty() || (!has_port && validate_address(host + ":0").empty())
+             ? std::string()
+             : fmt::format("expected a host without a port, not {:?}", host);
+}
+
 std::vector<std::string> list_base_urls(const NodeFlags& flags, const EventLoop& loop) {
   const char* http_scheme = loop.get_options().client_port_tls ? "https" : "http";
   std::vector<std::string> urls;
@@ -37,7 +44,7 @@ std::vector<std::string> list_base_urls(const NodeFlags& flags, const EventLoop&
                                      {"--whip-listen", http_scheme},
                                      {"--http-listen", http_scheme}}) {
     if (const auto address = flags.listen_addresses.find(flag); address != flags.listen_addresses.end())
-      urls.push_back(fmt::format("{}://{}", scheme, flags.node.get_advertised_address(address->second)));
+      urls.push_back(fmt::format("{}://{}", scheme, flags.node.get_public_address(address->second)));
   }
   return urls;
 }
@@ -66,12 +73,13 @@ void add_node_flags(CLI::App& command, NodeFlags& flags) {
   command
       .add_option("--advertise-host", flags.node.advertised_host,
                   "Host that others dial, if not the bound one")
-      ->check([](const std::string& host) {
-        const bool has_port = host.find(':') != std::string::npos && host.find(':') == host.rfind(':');
-        return host.empty() || (!has_port && validate_address(host + ":0").empty())
-                   ? std::string()
-                   : fmt::format("expected a host without a port, not {:?}", host);
-      });
+      ->check(validate_host);
+  if (command.get_name() == "ingest" || command.get_name() == "edge") {
+    command
+        .add_option("--public-host", flags.node.public_host,
+                    "Host that clients dial, if not the advertised one; it must reach only this node")
+        ->check(validate_host);
+  }
   command.add_option("--metrics-listen", flags.metrics_listen_address,
                      "HOST:PORT for /metrics, /healthz and /readyz");
   command.add_option("--data-directory", flags.data_directory, "Created if missing; one for each node")

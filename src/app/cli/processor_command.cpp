@@ -93,10 +93,20 @@ void add_processor_command(CLI::App& app) {
   command->add_option("--pool", flags->pool, "The kind of tracks to process")
       ->required()
       ->check(CLI::IsMember({"video", "audio"}));
+  CLI::Option* cores = command
+                           ->add_option("--cores", flags->core_count,
+                                        "Work threads, and the CPU capacity offered to the cluster")
+                           ->capture_default_str()
+                           ->check(CLI::Range(1U, max_core_count));
   command
-      ->add_option("--cores", flags->core_count, "Work threads, and the CPU capacity offered to the cluster")
-      ->capture_default_str()
-      ->check(CLI::Range(1U, max_core_count));
+      ->add_option_function<double>(
+          "--core-share",
+          [flags](double share) {
+            flags->core_count = std::max(1U, static_cast<unsigned>(share * flags->core_count));
+          },
+          "Instead of --cores: that share of this machine's cores, and at least one")
+      ->check(CLI::Range(0.0, 1.0))
+      ->excludes(cores);
   command->add_option("--max-tracks", flags->max_track_count, "The most tracks at once; 0 is unlimited")
       ->capture_default_str();
   command

@@ -45,7 +45,7 @@ class Edge::Impl {
                      .name = node.name,
                      .zone = node.zone,
                      .peer_address = node.get_advertised_address(links_.listen(node.listen_address)),
-                     .client_address = node.get_advertised_address(get_client_address()),
+                     .client_address = node.get_public_address(get_client_address()),
                      .max_item_count = options_.max_viewer_count,
                      .http_address = get_http_address()},
                     {.on_node_change =
@@ -123,7 +123,7 @@ class Edge::Impl {
                    {"viewer_load", load_.predict_load()},
                    {"utilization", runtime_.get_utilization()}},
         .histograms = {{"feed_gap", feeds_.get_gaps().collect_metric()}},
-        .details = {{"client_address", options_.node.get_advertised_address(get_client_address())},
+        .details = {{"client_address", options_.node.get_public_address(get_client_address())},
                     {"http_address", get_http_address()}}};
   }
 
@@ -186,7 +186,7 @@ class Edge::Impl {
   }
 
   std::string get_http_address() const {
-    return options_.http_address.empty() ? "" : options_.node.get_advertised_address(options_.http_address);
+    return options_.http_address.empty() ? "" : options_.node.get_public_address(options_.http_address);
   }
 
   ReportActivity measure_activity() const {

@@ -55,7 +55,7 @@ class Ingest::Impl {
                      .name = node.name,
                      .zone = node.zone,
                      .peer_address = node.get_advertised_address(links_.listen(node.listen_address)),
-                     .client_address = client_address_,
+                     .client_address = node.get_public_address(client_address_),
                      .max_item_count = options_.max_connection_count,
                      .http_address = options_.whip_address},
                     {.on_node_change = [this](NodeId id) { handle_node_change(id); },
@@ -107,7 +107,7 @@ class Ingest::Impl {
         .gauges = {{"open_connection_count", publishers_.size()},
                    {"retained_byte_count", context_.histories.count_payload_bytes()},
                    {"utilization", context_.runtime.get_utilization()}},
-        .details = {{"client_address", client_address_},
+        .details = {{"client_address", options_.node.get_public_address(client_address_)},
                     {"encoder_problem",
                      options_.describe_encoder ? options_.describe_encoder(request.channel).problem : ""}}};
   }

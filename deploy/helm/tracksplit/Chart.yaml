@@ -1,0 +1,7 @@
+apiVersion: v2
+name: tracksplit
+description: Distributed processing of live channels, merged in sync
+type: application
+version: 0.4.0
+appVersion: 0.4.0
+kubeVersion: ">=1.27.0-0"
