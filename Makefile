@@ -1,6 +1,6 @@
 JOBS ?= $(shell scripts/count_jobs.sh)
 
-.PHONY: build run test lint package configure install_packages clean
+.PHONY: build run test lint package image configure install_packages clean
 
 build: configure
 	cmake --build --preset release --parallel $(JOBS) --target programs
@@ -19,6 +19,9 @@ lint:
 
 package: build
 	cpack --config build/release/CPackConfig.cmake -B dist
+
+image: package
+	buildah build --tag tracksplit --file deploy/image/Containerfile dist
 
 configure: install_packages
 	cmake --preset release

@@ -16,4 +16,5 @@ for ((index = 0; index < $1; index++)); do
   ip -n "$host" link set eth0 up
   ip -n "$host" link set lo up
 done
-exec "${@:2}"
+# The descriptor keeps the bridge alive if COMMAND enters a machine.
+exec "${@:2}" 9</proc/self/ns/net

@@ -1,6 +1,7 @@
 #include "app/deployment/host_directories.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
@@ -81,8 +82,8 @@ void write_host_directory(const Host& host, const fs::path& output_directory, co
 /// The set of coordinators is fixed: a node that is given another set would start a second etcd cluster.
 void require_same_coordinators(const fs::path& authority_directory, const std::string& coordinators) {
   const fs::path path = authority_directory / "coordinators.txt";
-  if (!fs::exists(path)) return write_text(path, coordinators);
-  if (const std::string stored = read_config_file(path); stored != coordinators) {
+  if (!fs::exists(path)) write_text(path, coordinators + "\n");
+  if (const std::string stored(absl::StripAsciiWhitespace(read_config_file(path))); stored != coordinators) {
     throw std::invalid_argument(fmt::format(
         "the coordinators would be {}, but {} has {}; list those hosts with that role, in that order",
         coordinators, path.string(), stored));
