@@ -1,5 +1,6 @@
 // The table of channels, its overview, and the detail of one channel.
 
+import { renderDelays } from "./delay_view.js";
 import { createElement, createRow, createText, formatNumber, getElement, updateChildren } from "./dom.js";
 import {
   CONDITION_CLASSES, compareNames, createActionButton, createBadge, createChannelLink, filterRows, formatState,
@@ -10,6 +11,15 @@ const PAGE_SIZE = 12;
 const CONDITIONS = Object.keys(CONDITION_CLASSES);
 
 const formatQuantity = (value, unit) => typeof value === "number" ? `${formatNumber(value)} ${unit}` : null;
+
+/** Lists the channels with a hop that stays late as a problem, and no longer as healthy. */
+export function markLateChannels(cluster) {
+  const names = new Set(cluster.delays.late_channels);
+  const { healthy = [] } = cluster.channels_by_condition;
+  cluster.channels_by_problem.late = [...names];
+  Object.assign(cluster.channels_by_condition,
+    { healthy: healthy.filter((name) => !names.has(name)), late: healthy.filter((name) => names.has(name)) });
+}
 
 /** Returns the channels that match the filter, in the order of their names. `replicas` maps names to mergers. */
 export function filterChannels(cluster, replicas) {
@@ -79,14 +89,17 @@ export function renderDetail(detail, cluster) {
   section.hidden = !detail;
   if (!detail) return;
   const { name, channel, error } = detail;
-  updateChildren(getElement("detail-title"), [createText("", name, " "), ...channel ? [createBadge(channel.condition)] : []]);
+  const condition = cluster.channels_by_condition.late.includes(name) ? "late" : channel?.condition;
+  updateChildren(getElement("detail-title"), [createText("", name, " "), ...channel ? [createBadge(condition)] : []]);
   const actions = cluster.channels_by_condition.stopped?.includes(name) ? ["Allow"]
     : channel?.state === "live" ? ["End", "Stop"] : channel ? ["Stop"] : [];
   updateChildren(getElement("detail-actions"), actions.map((action) => createActionButton(action, name)));
-  const findings = error ? [error.message] : channel.diagnosis.length > 0 ? channel.diagnosis : ["No problem found"];
+  const summary = actions.includes("Allow") ? "An operator has stopped the channel" : "No problem found";
+  const findings = error ? [error.message] : channel.diagnosis.length > 0 ? channel.diagnosis : [summary];
   updateChildren(getElement("diagnosis"), findings.map((text) => createElement("li", {}, text)));
   updateChildren(getElement("facts"), (channel ? listFacts(channel) : []).map(([term, value]) =>
     createElement("div", { "data-key": term }, createElement("dt", { class: "muted" }, term), createElement("dd", {}, value))));
+  renderDelays(getElement("channel-delays"), channel?.delays);
   updateChildren(getElement("tracks"), (channel?.tracks ?? []).map(createTrackRow));
   getElement("track-table").hidden = !channel?.tracks;
   section.dataset.name = name;

@@ -3,6 +3,8 @@
 import { createElement, createRow, createText, formatNumber, getElement, updateChildren } from "./dom.js";
 import { compareNames, createActionButton, createBadge, createMeter, filterRows, formatState } from "./widgets.js";
 
+const ITEM_NAMES = { ingest: "publishers", merger: "channels", edge: "viewers" };
+
 function getNodeState(node) {
   if (node.is_drained && node.state !== "lost") return "drained";
   return node.is_avoided && node.state === "up" ? "avoided" : node.state;
@@ -48,7 +50,7 @@ export function renderSummary(cluster) {
       createText("muted", `${formatNumber(cluster.channels_by_condition.healthy?.length ?? 0)} healthy`),
       createText("muted", `${formatNumber(gauges.cluster_viewer_count)} viewers`)),
     createProblemTile("No output", ["no_quorum", "stalled", "suspended", "no_input", "no_edge"], "bad", cluster),
-    createProblemTile("Degraded", ["falling_behind", "no_picture", "no_audio", "fallback", "lagging"], "bad", cluster),
+    createProblemTile("Degraded", ["falling_behind", "no_picture", "no_audio", "fallback", "lagging", "late"], "bad", cluster),
     createProblemTile("Under-replicated", ["under_replicated"], "warning", cluster),
     createTile("Nodes up", countNodes("up"), "",
       ...otherStates.map((state) => createText(state === "down" ? "bad" : "muted", `${countNodes(state)} ${state}`))),
@@ -63,5 +65,5 @@ export function renderNodes(cluster) {
     || compareNames(first.name, second.name));
   updateChildren(getElement("nodes"), nodes.map((node) => createRow(
     node.node_id, node.name, node.role.replace("_processor", ""), createBadge(getNodeState(node)), node.zone,
-    node.item_count, createMeter(node.pressure), node.state === "up" ? createActionButton("Drain", node.name) : "")));
+    `${formatNumber(node.item_count)} ${ITEM_NAMES[node.role] ?? "tracks"}`, createMeter(node.pressure), node.state === "up" ? createActionButton("Drain", node.name) : "")));
 }

@@ -1,8 +1,9 @@
 // Polls the admin API and handles the operator's input. Only the selected channel is inspected, so the page costs the
 // mergers nothing that grows with the number of channels.
 
-import { filterChannels, renderChannels, renderDetail, selectPage } from "./channel_view.js";
+import { filterChannels, markLateChannels, renderChannels, renderDetail, selectPage } from "./channel_view.js";
 import { renderNodes, renderSummary } from "./cluster_view.js";
+import { renderDelays } from "./delay_view.js";
 import { createElement, createText, getElement, updateChildren } from "./dom.js";
 import { callApi, getToken, hasTokenExpired, removeToken, storeToken } from "./session.js";
 import { Timeline } from "./timeline.js";
@@ -67,6 +68,7 @@ function renderPage() {
   pageIndex = page.index;
   renderSummary(data.cluster);
   renderChannels(channels, page, data.figures);
+  renderDelays(getElement("cluster-delays"), data.cluster.delays);
   renderNodes(data.cluster);
   data.timeline.render();
   renderDetail(data.detail?.name === getSelectedName() ? data.detail : null, data.cluster);
@@ -101,6 +103,7 @@ async function fetchReplicas(cluster) {
 async function fetchData() {
   const timeMs = Date.now();
   const [cluster] = await Promise.all([callApi("cluster"), data.timeline.fetchEvents()]);
+  markLateChannels(cluster);
   const replicaData = await fetchReplicas(cluster);
   const names = selectPage(filterChannels(cluster, replicaData.replicas), pageIndex).channels.map(({ name }) => name);
   const { channels } = names.length > 0 ? await callApi(`channels?${new URLSearchParams({ names })}`) : { channels: [] };

@@ -6,7 +6,7 @@ import { createElement, createText, getElement } from "./dom.js";
 export const CONDITION_CLASSES = {
   no_quorum: "bad", stalled: "bad", suspended: "bad", no_input: "bad", no_edge: "bad",
   falling_behind: "bad", no_picture: "bad", no_audio: "bad",
-  fallback: "bad", lagging: "warning", under_replicated: "warning", unknown: "muted", starting: "muted",
+  fallback: "bad", lagging: "warning", late: "warning", under_replicated: "warning", unknown: "muted", starting: "muted",
   healthy: "good", playing_out: "good", stopping: "muted", stopped: "muted", ended: "muted",
 };
 const NODE_CLASSES = {

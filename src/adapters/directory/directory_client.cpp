@@ -13,6 +13,7 @@
 #include "adapters/directory/view_digest.h"
 #include "adapters/directory/view_history.h"
 #include "protocol/peer/export_messages.h"
+#include "protocol/peer/frame_time_messages.h"
 
 namespace tracksplit {
 namespace {
@@ -542,6 +543,10 @@ void DirectoryClient::send_export_message(const ReportExports& message) {
 }
 
 void DirectoryClient::send_export_message(const FindRecording& message) {
+  impl_->send_if_registered(message);
+}
+
+void DirectoryClient::send_frame_times(const ReportFrameTimes& message) {
   impl_->send_if_registered(message);
 }
 

@@ -10,6 +10,7 @@ namespace tracksplit {
 
 struct FindRecording;
 struct ReportExports;
+struct ReportFrameTimes;
 
 struct DirectoryClientOptions {
   /// The identity of this node's data directory.
@@ -82,6 +83,7 @@ class DirectoryClient final : public Directory {
   /// Does nothing while no coordinator is reachable.
   void send_export_message(const ReportExports& message);
   void send_export_message(const FindRecording& message);
+  void send_frame_times(const ReportFrameTimes& message);
 
  private:
   class Impl;

@@ -11,6 +11,8 @@ using nlohmann::json;
 
 constexpr size_t shown_event_count = 10;
 constexpr size_t shown_name_count = 8;
+/// A larger cluster shows only the nodes that are not up, and at most this many.
+constexpr size_t shown_node_count = 30;
 
 struct Column {
   const char* heading;
@@ -80,14 +82,63 @@ std::string format_problems(const json& channels_by_problem) {
   return text;
 }
 
+std::string get_node_state(const json& node) {
+  if (node.at("is_drained") == true && node.at("state") != "lost") return "drained";
+  return node.value("is_avoided", false) && node.at("state") == "up" ? "avoided" : node.at("state");
+}
+
+std::string format_node_groups(const json& nodes) {
+  std::map<std::pair<std::string, std::string>, json> groups;
+  for (const json& node : nodes) {
+    const json empty_group{{"role", node.at("role")}, {"zone", node.at("zone")}};
+    json& group = groups.try_emplace({node.at("role"), node.at("zone")}, empty_group).first->second;
+    const std::string state = get_node_state(node);
+    group[state] = group.value(state, 0) + 1;
+    if (node.at("is_connected") != true) continue;
+    for (const char* key : {"item_count", "recovering_replica_count"}) {
+      if (node.contains(key)) group[key] = group.value(key, uint64_t{0}) + node.at(key).get<uint64_t>();
+    }
+    group["pressure"] = std::max(group.value("pressure", 0.0), node.at("pressure").get<double>());
+  }
+  json rows = json::array();
+  for (const auto& [key, group] : groups) rows.push_back(group);
+  return format_table(rows, {{"ROLE", "role"},
+                             {"ZONE", "zone"},
+                             {"UP", "up"},
+                             {"AVOIDED", "avoided"},
+                             {"DRAINING", "draining"},
+                             {"DOWN", "down"},
+                             {"ITEMS", "item_count"},
+                             {"RECOVERING", "recovering_replica_count"},
+                             {"MAX LOAD %", "pressure", 100}});
+}
+
+std::string format_node_summary(const json& cluster) {
+  const json& nodes = cluster.at("nodes");
+  if (nodes.size() <= shown_node_count) return format_nodes(cluster);
+  json shown_nodes = json::array();
+  for (const json& node : nodes) {
+    if (get_node_state(node) != "up" && shown_nodes.size() < shown_node_count) shown_nodes.push_back(node);
+  }
+  return fmt::format("{}{}'tracksplit node list' shows all {} nodes.\n", format_node_groups(nodes),
+                     shown_nodes.empty() ? "" : '\n' + format_nodes({{"nodes", shown_nodes}}), nodes.size());
+}
+
+std::string format_late_hops(const json& owner) {
+  const json hops = owner.value(json::json_pointer("/delays/late_hops"), json::array());
+  if (hops.empty()) return "";
+  return '\n' + format_table(hops, {{"AGE S", "age_ms", 1e-3},
+                                    {"LATE", "location"},
+                                    {"BY UP TO MS", "max_lateness_ms"},
+                                    {"FOR S", "duration_ms", 1e-3},
+                                    {"CHANNEL", "channel"}});
+}
+
 }  // namespace
 
 std::string format_nodes(const json& body) {
   json nodes = body.at("nodes");
-  for (json& node : nodes) {
-    if (node.at("is_drained") == true && node.at("state") != "lost") node["state"] = "drained";
-    if (node.value("is_avoided", false) && node.at("state") == "up") node["state"] = "avoided";
-  }
+  for (json& node : nodes) node["state"] = get_node_state(node);
   std::sort(nodes.begin(), nodes.end(), [](const json& first, const json& second) {
     return std::tie(first.at("role"), first.at("name")) < std::tie(second.at("role"), second.at("name"));
   });
@@ -114,7 +165,9 @@ std::string format_cluster(const json& cluster) {
       "Channels: {} live, {} starting, {} in fallback, {} under-replicated, {} moving\n{}\n{}\n{}\n{}\n{}",
       format_field(gauges, "live_channel_count"), format_field(gauges, "starting_channel_count"),
       cluster.at("fallback_channels").size(), format_field(gauges, "under_replicated_channel_count"),
-      format_field(gauges, "moving_channel_count"), format_problems(cluster.at("channels_by_problem")),
+      format_field(gauges, "moving_channel_count"),
+      format_problems(cluster.at("channels_by_problem")) +
+          format_names("late", cluster.value(json::json_pointer("/delays/late_channels"), json::array())),
       format_table(cluster.at("coordinators"),
                    {{"COORDINATOR", "name"}, {"STATE", "state"}, {"ADDRESS", "address"}}),
       format_table(pools, {{"POOL", "name"},
@@ -123,7 +176,8 @@ std::string format_cluster(const json& cluster) {
                            {"USABLE CORES", "usable_cores"},
                            {"TRACKS", "reserved_track_count"},
                            {"MAX TRACKS", "usable_track_count"}}),
-      format_nodes(cluster), format_table(recent_events, {{"AGE S", "age_ms", 1e-3}, {"EVENT", "text"}}));
+      format_node_summary(cluster) + format_late_hops(cluster),
+      format_table(recent_events, {{"AGE S", "age_ms", 1e-3}, {"EVENT", "text"}}));
 }
 
 std::string format_channels(const json& body) {
@@ -235,7 +289,7 @@ std::string format_channel_detail(const json& channel) {
                                {"BY UP TO MS", "max_lateness_ms"},
                                {"HOP", "hop"},
                                {"NODE", "node"}});
-  return text;
+  return text + format_late_hops(channel);
 }
 
 }  // namespace tracksplit

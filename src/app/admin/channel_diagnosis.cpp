@@ -99,6 +99,11 @@ std::vector<std::string> diagnose_channel(const json& channel, const json& pools
   if (!channel.contains("tracks")) findings.emplace_back("no merger leads the channel");
   findings.insert(findings.end(), fallback_findings.begin(), fallback_findings.end());
   findings.insert(findings.end(), encoder_problems.begin(), encoder_problems.end());
+  for (const json& hop : channel.value(json::json_pointer("/delays/late_hops"), json::array())) {
+    if (hop.at("is_lasting") != true) continue;
+    findings.push_back(fmt::format("frames are up to {} ms late {}", hop.at("max_lateness_ms").dump(),
+                                   get_text(hop, "location")));
+  }
   for (const json& member : channel.value("members", json::array())) {
     const std::string state = get_text(member, "state");
     if (state != "leader" && state != "follower") {

@@ -98,7 +98,7 @@ void ClusterClient::get_cluster(const Handler& on_result) {
   query_leader("!", on_result, [on_result](json status) {
     json cluster;
     for (const char* key : {"cluster_id", "coordinators", "pools", "nodes", "counters", "gauges", "events",
-                            "recent_moves", "channels_by_condition", "channels_by_problem"}) {
+                            "recent_moves", "delays", "channels_by_condition", "channels_by_problem"}) {
       cluster[key] = std::move(status[key]);
     }
     cluster["fallback_channels"] = cluster["channels_by_problem"]["fallback"];
@@ -150,6 +150,7 @@ void ClusterClient::inspect_replicas(const std::string& name, json status, std::
     return on_result(make_admin_error(AdminOutcome::not_found, fmt::format("{}", fmt::join(findings, "; "))));
   }
   json channel = std::move(*current);
+  channel["delays"] = std::move(status["delays"]);
   std::vector<std::string> names;
   std::vector<std::string> addresses;
   for (json& node : status["nodes"]) {

@@ -15,6 +15,7 @@
 #include "base/net/socket.h"
 #include "base/process/steal_meter.h"
 #include "base/security/credentials.h"
+#include "protocol/peer/frame_time_messages.h"
 
 namespace tracksplit {
 namespace {
@@ -47,6 +48,16 @@ std::vector<std::string> list_base_urls(const NodeFlags& flags, const EventLoop&
       urls.push_back(fmt::format("{}://{}", scheme, flags.node.get_public_address(address->second)));
   }
   return urls;
+}
+
+void report_frame_times(DirectoryClient& directory, const EventLoop& loop) {
+  // The leader's samples cover the time at a processor.
+  if (directory.get_self().role == Role::video_processor) return;
+  const Instant now = loop.read_clocks().monotonic_time;
+  ReportFrameTimes report{.send_time = now.time_since_epoch(), .late_frames = take_late_frames()};
+  for (const FrameSample& sample : take_new_frame_samples())
+    report.samples.push_back({sample.point, sample.channel, sample.timestamp, now - sample.time});
+  if (!report.samples.empty() || !report.late_frames.empty()) directory.send_frame_times(report);
 }
 
 }  // namespace
@@ -219,6 +230,9 @@ void NodeRunner::run(Service& service) {
   }
   const JoinDiagnosis join_diagnosis(loop, impl_->directory ? &*impl_->directory : nullptr,
                                      impl_->flags.coordinators);
+  const PeriodicTimer frame_time_timer(loop, frame_time_report_interval, [&] {
+    if (impl_->directory) report_frame_times(*impl_->directory, loop);
+  });
   spdlog::info("running");
   loop.run();
   if (impl_->is_lost) {

@@ -26,16 +26,40 @@ enum class FramePoint : uint8_t {
   leader_released,
   leader_committed,
   edge_received,
+  /// Of no frame: the timestamps that follow have another offset from the clocks.
+  session_started,
 };
-inline constexpr std::array frame_point_names{"published",          "ingest_received",    "leader_received",
-                                              "processor_received", "processor_finished", "leader_decided",
-                                              "leader_released",    "leader_committed",   "edge_received"};
+inline constexpr std::array frame_point_names{
+    "published",      "ingest_received", "leader_received",  "processor_received", "processor_finished",
+    "leader_decided", "leader_released", "leader_committed", "edge_received",      "session_started"};
 
 struct FrameSample {
   FramePoint point = FramePoint::published;
   ChannelId channel = ChannelId::none;
   SourceTime timestamp;
   Instant time;
+};
+
+/// A part of a frame's way to the output of its leader.
+enum class Hop : uint8_t {
+  /// From the publisher through the ingest.
+  input,
+  /// The leader's own process was paused.
+  leader,
+  processing,
+  /// Two replicas sync the entry that releases the frame.
+  commit,
+};
+inline constexpr std::array hop_names{"input", "leader", "processing", "commit"};
+
+/// The frames of a channel that a leader has found late for one cause. These are counted, not sampled.
+struct LateFrames {
+  ChannelId channel = ChannelId::none;
+  Hop hop = Hop::input;
+  /// The ingest or the processor; none for the leader's own hops.
+  NodeId node = NodeId::none;
+  uint32_t count = 0;
+  Duration max_lateness{};
 };
 
 /// One frame in this many is sampled, which is one every 4 s of a channel.
@@ -56,7 +80,13 @@ inline void sample_frame(FramePoint point, ChannelId channel, SourceTime timesta
   }
 }
 
-/// Returns the samples of this process, oldest first. Thread-safe.
+/// Thread-safe, like the functions that follow.
+void sample_late_frame(ChannelId channel, Hop hop, NodeId node, Duration lateness);
+/// These two return what was recorded since their last call.
+std::vector<LateFrames> take_late_frames();
+std::vector<FrameSample> take_new_frame_samples();
+
+/// Returns the samples of this process, oldest first.
 std::vector<FrameSample> list_frame_samples();
 /// Returns them as a JSON array of [point, channel, timestamp_us, monotonic_time_us].
 std::string format_frame_samples();

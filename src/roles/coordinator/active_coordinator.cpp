@@ -333,7 +333,7 @@ void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
   if (subscriber == publisher_.get_subscribers().end()) return;
   const NodeId node = subscriber->second.node;
   dispatch_frame<OpenChannel, ReportChannel, RequestTakeover, ReportLoad, ReportActivity, RepeatActivity,
-                 CheckStageReply, WatchNames>(
+                 ReportFrameTimes, CheckStageReply, WatchNames>(
       frame, [&](const auto& message) { handle_message(link_id, node, message); });
 }
 

@@ -89,6 +89,9 @@ class ActiveCoordinator {
   void handle_message(LinkId /*link*/, NodeId node, const RepeatActivity& message) {
     monitor_.add_report(node, message);
   }
+  void handle_message(LinkId /*link*/, NodeId node, const ReportFrameTimes& message) {
+    monitor_.add_report(node, message);
+  }
   void handle_message(LinkId /*link*/, NodeId node, const CheckStageReply& message) {
     resources_.handle_stage_reply(node, message);
   }

@@ -70,6 +70,7 @@ Subscribe Feed::make_subscription(uint64_t serial) {
 }
 
 void Feed::handle_message(const SubscribeAccepted& accepted) {
+  accept_time_ = runtime_.now();
   const size_t output_count = accepted.languages.size();
   if (output_count == 0 || output_count > max_output_count) {
     throw ProtocolError(fmt::format("output_count={} is not from 1 to {}", output_count, max_output_count));
@@ -109,7 +110,9 @@ void Feed::handle_message(const EncodedVideoPart& part, std::optional<BundleArri
     if (cache_->get_schedule().has_delay()) arrival->units.video = {runtime_.read_clocks().monotonic_time};
   }
   if (!cache_->add_video(part, *arrival, runtime_.now())) return;
-  if (const std::optional<SourceTime> timestamp = cache_->get_entry(part.index).frame_timestamp)
+  // A subscription starts with older frames, which are not late.
+  if (const std::optional<SourceTime> timestamp = cache_->get_entry(part.index).frame_timestamp;
+      timestamp && !range_ && runtime_.now() > accept_time_ + 1s)
     sample_frame(FramePoint::edge_received, channel_, *timestamp);
   const std::optional<Instant> previous_time = std::exchange(last_bundle_time_, runtime_.now());
   if (previous_time && !range_) gaps_.add_sample(runtime_.now() - *previous_time);

@@ -134,6 +134,7 @@ class Feed {
   ChannelId channel_;
   std::optional<BundleRange> range_;
   DurationHistogram& gaps_;
+  Instant accept_time_;
   std::optional<Instant> last_bundle_time_;
   Generations generations_{channel_};
   std::optional<BundleCache> cache_;

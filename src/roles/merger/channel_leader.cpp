@@ -26,7 +26,7 @@ ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, NodeC
       inherited_index_(driver.get_log().get_last_index()),
       delayed_output_count_(count_delayed_outputs(state_.get_config())),
       output_meter_(state_.get_config().request, context.histograms),
-      attribution_(state_, context.late_frames),
+      attribution_(replica_.get_log().get_channel(), state_, context.late_frames),
       outputs_(
           runtime_, driver.get_log(), driver.get_work_budget(), clocks,
           {.input = state_.get_input(), .outputs = state_.get_outputs(), .takeovers = state_.get_takeovers()},
@@ -69,7 +69,10 @@ void ChannelLeader::append(Record record) {
     output_meter_.observe_unit(logged->unit, runtime_.now());
     if (has_undelayed_output()) attribution_.observe_unit(logged->unit, input_.get_ingest(), runtime_.now());
   } else if (!std::holds_alternative<DecisionRecord>(record)) {
-    if (std::holds_alternative<TimestampOffsetRecord>(record)) attribution_.restart_baselines();
+    if (std::holds_alternative<TimestampOffsetRecord>(record)) {
+      attribution_.restart_baselines();
+      record_frame_sample(FramePoint::session_started, replica_.get_log().get_channel(), {});
+    }
     replica_.request_commit();
   }
   apply_replica_entries();

@@ -130,6 +130,7 @@ void DelayAttribution::observe_commit(LogIndex commit_index, Instant now) {
 
 void DelayAttribution::record_late_frame(DelayCause cause, Duration lateness, Instant now) {
   totals_.count_frame(cause);
+  sample_late_frame(channel_, cause.hop, cause.node, lateness);
   if (recent_spans_.empty() || recent_spans_.back().cause != cause ||
       now - recent_spans_.back().end_time > max_span_interruption) {
     if (recent_spans_.size() == max_span_count) recent_spans_.pop_front();

@@ -3,21 +3,10 @@
 #include <deque>
 #include <map>
 
+#include "base/core/frame_samples.h"
 #include "channel/merge/merge_state.h"
 
 namespace tracksplit {
-
-/// A part of a frame's way to the output of its leader.
-enum class Hop : uint8_t {
-  /// From the publisher through the ingest.
-  input,
-  /// The leader's own process was paused.
-  leader,
-  processing,
-  /// Two replicas sync the entry that releases the frame.
-  commit,
-};
-inline constexpr std::array hop_names{"input", "leader", "processing", "commit"};
 
 struct DelayCause {
   Hop hop = Hop::input;
@@ -51,7 +40,8 @@ class LateFrameTotals {
 /// each to the hop with the largest share of that. It uses one clock only, and performs no I/O.
 class DelayAttribution {
  public:
-  DelayAttribution(const MergeState& state, LateFrameTotals& totals) : state_(state), totals_(totals) {}
+  DelayAttribution(ChannelId channel, const MergeState& state, LateFrameTotals& totals)
+      : channel_(channel), state_(state), totals_(totals) {}
 
   /// `paused_time` is Runtime::get_paused_time(). Call it before observe_commit.
   void observe_pauses(Duration paused_time, Instant now);
@@ -98,6 +88,7 @@ class DelayAttribution {
   LateInput take_late_input(SourceTime output_time);
   void record_late_frame(DelayCause cause, Duration lateness, Instant now);
 
+  ChannelId channel_;
   const MergeState& state_;
   LateFrameTotals& totals_;
   PerSource<Baseline> input_baselines_;

@@ -70,6 +70,10 @@ void ClusterMonitor::add_report(NodeId node, const RepeatActivity& report) {
   }
 }
 
+void ClusterMonitor::add_report(NodeId node, const ReportFrameTimes& report) {
+  delays_.add_report(node, report, runtime_.now());
+}
+
 bool ClusterMonitor::record_refusal(const std::string& channel, const Error& error) {
   const char* reason = find_refusal_reason(error.code);
   if (reason != nullptr) record_refusals(channel, reason, error.message, 1);

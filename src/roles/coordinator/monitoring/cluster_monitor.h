@@ -4,6 +4,7 @@
 #include "roles/coordinator/events/report_serials.h"
 #include "roles/coordinator/events/webhook_delivery.h"
 #include "roles/coordinator/monitoring/channel_monitor.h"
+#include "roles/coordinator/monitoring/delay_monitor.h"
 
 namespace tracksplit {
 
@@ -29,6 +30,7 @@ class ClusterMonitor {
   void add_report(NodeId node, const ReportActivity& report);
   /// Records the events of `report`, unless this coordinator or an earlier one has.
   void add_report(NodeId node, const RepeatActivity& report);
+  void add_report(NodeId node, const ReportFrameTimes& report);
   /// Returns false for an error that only asks the publisher to retry, which has no event.
   bool record_refusal(const std::string& channel, const Error& error);
   /// Judges the channels, and records the events that are due.
@@ -40,6 +42,7 @@ class ClusterMonitor {
   Duration get_unix_time() const;
   const EventLog& get_log() const { return log_; }
   const ChannelMonitor& get_channels() const { return channels_; }
+  const DelayMonitor& get_delays() const { return delays_; }
   const std::optional<WebhookDelivery>& get_webhook() const { return webhook_; }
 
  private:
@@ -52,6 +55,7 @@ class ClusterMonitor {
   std::function<Duration()> get_unix_time_;
   EventLog log_;
   ChannelMonitor channels_;
+  DelayMonitor delays_{state_.get_view()};
   ReportSerials serials_;
   MoveAggregator moves_{state_};
   EventLimiter refusal_limiter_;

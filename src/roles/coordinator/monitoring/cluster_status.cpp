@@ -82,6 +82,17 @@ void add_recent_events(json& details, const ClusterMonitor& monitor) {
   std::reverse(events.begin(), events.end());
 }
 
+/// Adds `delays`: those of the cluster for the selector "!", or those of a single channel.
+void add_delay_status(json& details, const ClusterState& state, const ClusterMonitor& monitor,
+                      const std::string& selector) {
+  const DelayMonitor& delays = monitor.get_delays();
+  if (selector == "!") {
+    details["delays"] = delays.describe_cluster(state.now());
+  } else if (const ChannelEntry* channel = state.get_view().find_channel_by_name(selector)) {
+    details["delays"] = delays.describe_channel(channel->id, state.now());
+  }
+}
+
 }  // namespace
 
 void add_cluster_status(StatusDocument& status, const ClusterState& state, const ClusterMonitor& monitor,
@@ -103,6 +114,7 @@ void add_cluster_status(StatusDocument& status, const ClusterState& state, const
 
   add_channel_summary(status, state, monitor.get_channels(), channel_selector);
   if (channel_selector == "!") add_recent_events(status.details, monitor);
+  add_delay_status(status.details, state, monitor, channel_selector);
   const std::optional<WebhookDelivery>& webhook = monitor.get_webhook();
   status.gauges["webhook_pending_event_count"] = webhook ? webhook->count_pending_events() : 0;
   status.counters["webhook_failure_count"] = webhook ? webhook->get_failure_count() : 0;
