@@ -33,6 +33,7 @@ def make_responses() -> dict[str, Any]:
                       "audio": pool | {"usable_track_count": None}},
             "nodes": [{"node_id": "1", "name": LONG_NAME, "role": "merger", "state": "down",
                        "is_drained": True, "zone": LONG_NAME, "item_count": 0, "pressure": 0}],
+            "delays": {"interval_ms": 15000, "points": [], "late_hops": [], "late_channels": []},
             "channels_by_condition": by_condition,
             "channels_by_problem": {name: by_condition[name] for name in PROBLEMS} | {
                 "under_replicated": ["under_replicated", "fallback"]},

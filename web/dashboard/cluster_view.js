@@ -39,11 +39,33 @@ function createPoolTile(title, pool) {
     createText("muted", text), createMeter(Math.min(share, 1)));
 }
 
+/** Shows the role that would be fullest if its largest zone failed, and the other nodes shared its load evenly. */
+function createZoneLossTile(nodes) {
+  const loads = [...new Set(nodes.map((node) => node.role))].map((role) => {
+    const members = nodes.filter((node) => node.role === role);
+    const zoneSizes = [...new Set(members.map((node) => node.zone))]
+      .map((zone) => members.filter((node) => node.zone === zone).length);
+    const survivorCount = members.length - Math.max(...zoneSizes);
+    return { role, load: survivorCount === 0 ? Infinity : members.reduce((sum, node) => sum + node.pressure, 0) / survivorCount };
+  });
+  const { role = "", load = Infinity } = loads.sort((first, second) => second.load - first.load)[0] ?? {};
+  return createTile("Load without a zone", Number.isFinite(load) ? `${Math.round(load * 100)}%` : "outage",
+    load > 1 ? "warning" : "", createText("muted", formatState(role)));
+}
+
+function createRecoveryTile(nodes, gauges) {
+  const busyCount = nodes.filter((node) => node.has_busy_network).length;
+  return createTile("Replicas recovering", nodes.reduce((sum, node) => sum + (node.recovering_replica_count ?? 0), 0), "",
+    createText("muted", `${formatNumber(gauges.moving_channel_count ?? 0)} channels moving`),
+    createText(busyCount > 0 ? "warning" : "muted", `${formatNumber(busyCount)} congested nodes`));
+}
+
 export function renderSummary(cluster) {
   const { coordinators, gauges, pools } = cluster;
   updateChildren(getElement("coordinators"), coordinators.map((node) =>
     createBadge(node.state, `${node.name ?? node.address}: ${formatState(node.state)}`)));
   const countNodes = (state) => cluster.nodes.filter((node) => getNodeState(node) === state).length;
+  const runningNodes = cluster.nodes.filter((node) => node.state === "up");
   const otherStates = ["down", "lost", "avoided", "draining", "drained"].filter(countNodes);
   updateChildren(getElement("summary"), [
     createTile("Channels", gauges.live_channel_count, "",
@@ -56,6 +78,8 @@ export function renderSummary(cluster) {
       ...otherStates.map((state) => createText(state === "down" ? "bad" : "muted", `${countNodes(state)} ${state}`))),
     createPoolTile("Video pool reserved", pools.video),
     createPoolTile("Audio pool reserved", pools.audio),
+    createZoneLossTile(runningNodes),
+    createRecoveryTile(runningNodes, gauges),
   ]);
 }
 

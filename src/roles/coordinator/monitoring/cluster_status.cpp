@@ -24,6 +24,7 @@ json describe_node(const ClusterState& state, const NodeEntry& node) {
                    {"is_connected", status.is_connected},
                    {"is_drained", node.is_drained},
                    {"is_avoided", node.is_avoided},
+                   {"has_busy_network", status.is_connected && state.has_busy_network(node.id)},
                    {"stutter_share", status.stutter.get_share()},
                    {"zone", node.zone},
                    {"peer_address", node.peer_address},
