@@ -59,6 +59,9 @@ class LateHopsTest(DashboardTestCase, ClusterTestCase):
 
         wait_until(is_listed, text)
 
+    def list_points(self) -> list[dict[str, float]]:
+        return list(self.run_query("channel", "inspect", "news")["delays"]["points"])
+
     def test_names_an_uplink_processors_and_an_edge(self) -> None:
         self.start_cluster()
         proxy = DelayingProxy(self.cluster.list_client_addresses("ingest")[0])
@@ -68,16 +71,18 @@ class LateHopsTest(DashboardTestCase, ClusterTestCase):
         self.start_process(PROGRAM, "watch", "news", "--wait",
                            f"--edges={self.cluster.list_client_addresses('edge')[0]}")
         self.open_dashboard(f"http://{self.cluster.get_addresses('admin')['coordinator-0']}/#channel=news")
-        wait_until(lambda: any("uplink" in point and "to_edge" in point for point in
-                               self.run_query("channel", "inspect", "news")["delays"]["points"]), "a timed frame")
+        wait_until(lambda: any({"uplink", "to_edge"} <= point.keys() for point in self.list_points()),
+                   "a timed frame")
         self.wait_for_text("#cluster-delays .legend", "Video stages 1")
 
-        self.wait_for_late_hop("in processing on video-processor-", ("video-processor-0", "video-processor-1"))
+        processors = ("video-processor-0", "video-processor-1")
+        self.wait_for_late_hop("in processing on video-processor-", processors)
         self.wait_for_late_hop("at or before the edge edge-0", ("edge-0",))
         proxy.delay_s = 1
         self.wait_for_text("#diagnosis", "ms late on the publisher's uplink to ingest-")
         self.wait_for_text("#channels .badge", "late")
         self.assertIn("! late: news", self.cluster.run_command("status"))
+        self.assertIn(self.list_points()[-1]["age_ms"], range(0, 60_000))
 
 
 if __name__ == "__main__":

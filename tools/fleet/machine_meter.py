@@ -88,4 +88,6 @@ def measure_machine(plan: FleetPlan, process_ids: dict[str, int]) -> dict[str, A
         for name, counters in read_counters(process_ids).items()
         if name in start_counters
     }
-    return {"elapsed_s": elapsed_s, "rates": rates, "pauses": pauses, "counters_by_second": counters_by_second}
+    return {
+        "elapsed_s": elapsed_s, "rates": rates, "pauses": pauses, "counters_by_second": counters_by_second
+    }

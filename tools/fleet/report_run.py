@@ -301,7 +301,7 @@ def print_usage(machines: list[Record]) -> None:
 
 
 def compute_step_rates(machines: list[Record], step: int, key: str) -> list[float]:
-    """Returns the increase of a counter per second, on each machine with nodes that was measured in `step`."""
+    """Returns the increase of a counter per second, on each machine with nodes during `step`."""
     first, last = (str(index * TIMELINE_STEP_S) for index in (step, step + 1))
     return [
         (counters[last][key] - counters[first][key]) / TIMELINE_STEP_S

@@ -56,8 +56,8 @@ function createZoneLossTile(nodes) {
 function createRecoveryTile(nodes, gauges) {
   const busyCount = nodes.filter((node) => node.has_busy_network).length;
   return createTile("Replicas recovering", nodes.reduce((sum, node) => sum + (node.recovering_replica_count ?? 0), 0), "",
-    createText("muted", `${formatNumber(gauges.moving_channel_count ?? 0)} channels moving`),
-    createText(busyCount > 0 ? "warning" : "muted", `${formatNumber(busyCount)} congested nodes`));
+    createText("muted", `${formatNumber(gauges.moving_channel_count ?? 0)} moving`),
+    createText(busyCount > 0 ? "warning" : "muted", `${formatNumber(busyCount)} congested`));
 }
 
 export function renderSummary(cluster) {

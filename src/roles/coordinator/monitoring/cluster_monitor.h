@@ -39,6 +39,7 @@ class ClusterMonitor {
   std::vector<StoreWrite> add_writes(std::vector<StoreWrite> writes);
   void handle_commit();
 
+  Instant now() const { return runtime_.now(); }
   Duration get_unix_time() const;
   const EventLog& get_log() const { return log_; }
   const ChannelMonitor& get_channels() const { return channels_; }

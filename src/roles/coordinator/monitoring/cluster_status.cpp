@@ -88,9 +88,9 @@ void add_delay_status(json& details, const ClusterState& state, const ClusterMon
                       const std::string& selector) {
   const DelayMonitor& delays = monitor.get_delays();
   if (selector == "!") {
-    details["delays"] = delays.describe_cluster(state.now());
+    details["delays"] = delays.describe_cluster(monitor.now());
   } else if (const ChannelEntry* channel = state.get_view().find_channel_by_name(selector)) {
-    details["delays"] = delays.describe_channel(channel->id, state.now());
+    details["delays"] = delays.describe_channel(channel->id, monitor.now());
   }
 }
 

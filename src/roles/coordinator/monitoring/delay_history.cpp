@@ -15,6 +15,10 @@ using nlohmann::json;
 /// A channel has a sample every 4 s on average, so few of its gaps are longer.
 constexpr Duration max_series_gap = 20s;
 constexpr Duration min_lasting_duration = 5s;
+constexpr uint32_t min_lasting_count = 3;
+/// A hedge around a paused processor takes a little longer than this.
+constexpr Duration min_listed_lateness = 60ms;
+constexpr Duration min_severe_lateness = 200ms;
 constexpr int64_t point_count = DelayHistory::retention / DelayHistory::interval;
 constexpr size_t max_shown_hop_count = 12;
 
@@ -33,7 +37,8 @@ std::string describe_location(std::string_view hop, const std::string& node) {
 }  // namespace
 
 bool DelayHistory::LateHop::is_lasting(Instant now) const {
-  return end_time - start_time >= min_lasting_duration && now - end_time < max_series_gap;
+  return severe_count >= min_lasting_count && end_time - start_time >= min_lasting_duration &&
+         now - end_time < max_series_gap;
 }
 
 void DelayHistory::add_duration(Segment segment, Duration duration, Instant now) {
@@ -46,6 +51,7 @@ void DelayHistory::add_duration(Segment segment, Duration duration, Instant now)
 }
 
 void DelayHistory::add_lateness(Location location, ChannelId channel, Duration lateness, Instant now) {
+  if (lateness < min_listed_lateness) return;
   if (late_hops_.size() == max_late_hop_count_ && !late_hops_.contains(location)) {
     late_hops_.erase(
         std::ranges::min_element(late_hops_, {}, [](const auto& item) { return item.second.end_time; }));
@@ -53,7 +59,8 @@ void DelayHistory::add_lateness(Location location, ChannelId channel, Duration l
   const auto [item, is_new] = late_hops_.try_emplace(location);
   LateHop& hop = item->second;
   if (is_new || now - hop.end_time >= max_series_gap) hop = {.start_time = now};
-  hop = {hop.start_time, now, std::max(hop.max_lateness, lateness), channel};
+  hop = {hop.start_time, now, std::max(hop.max_lateness, lateness), channel,
+         hop.severe_count + (lateness >= min_severe_lateness ? 1 : 0)};
 }
 
 bool DelayHistory::is_late(Instant now) const {

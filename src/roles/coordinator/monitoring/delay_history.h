@@ -47,6 +47,8 @@ class DelayHistory {
     Duration max_lateness{};
     /// That of the latest frame.
     ChannelId channel = ChannelId::none;
+    /// The reports of a lateness that viewers may notice.
+    uint32_t severe_count = 0;
 
     bool is_lasting(Instant now) const;
   };

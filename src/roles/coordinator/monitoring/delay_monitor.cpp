@@ -23,7 +23,6 @@ constexpr SegmentBounds segment_bounds[] = {
 constexpr size_t max_passage_count = 512;
 constexpr Duration passage_lifetime = 15s;
 constexpr size_t clock_difference_count = 4;
-constexpr Duration late_threshold = 150ms;
 /// The baseline rises by one part in this many, which exceeds the drift of an encoder's clock.
 constexpr int64_t inverse_baseline_rate = 2000;
 constexpr Duration removal_interval = 10s;
@@ -41,9 +40,7 @@ void DelayMonitor::add_report(NodeId node, const ReportFrameTimes& report, Insta
                 {sample.point, sample.timestamp, send_time - sample.age, node}, now);
   }
   for (const LateFrames& frames : report.late_frames) {
-    if (view_.find_channel(frames.channel) == nullptr || to_integer(frames.hop) >= hop_names.size() ||
-        frames.max_lateness < late_threshold)
-      continue;
+    if (view_.find_channel(frames.channel) == nullptr || to_integer(frames.hop) >= hop_names.size()) continue;
     const bool is_own_hop = frames.hop == Hop::leader || frames.hop == Hop::commit;
     const DelayHistory::Location location(hop_names.at(to_integer(frames.hop)),
                                           is_own_hop ? node : frames.node);
@@ -98,8 +95,7 @@ void DelayMonitor::add_segment(ChannelId id, Channel& channel, Segment segment, 
       segment == Segment::uplink || segment == Segment::to_leader || segment == Segment::to_edge;
   for (DelayHistory* history : {&cluster_, &channel.history}) {
     history->add_duration(segment, duration, now);
-    if (is_transport && duration >= late_threshold)
-      history->add_lateness({segment_names.at(to_integer(segment)), node}, id, duration, now);
+    if (is_transport) history->add_lateness({segment_names.at(to_integer(segment)), node}, id, duration, now);
   }
 }
 
