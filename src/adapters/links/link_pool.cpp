@@ -3,15 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
 
-#include <bitset>
-#include <deque>
 #include <map>
 
-#include "adapters/links/congestion_meter.h"
-#include "adapters/links/lateness_meter.h"
+#include "adapters/links/failure_detector.h"
 #include "base/core/frame_samples.h"
-#include "base/core/hash.h"
-#include "base/core/retry_policy.h"
 #include "base/net/frame_splitter.h"
 #include "protocol/client/client_messages.h"
 
@@ -20,76 +15,35 @@ namespace {
 
 /// Deadlines that are closer together than this share one pass over the links.
 constexpr Duration min_check_interval = default_timing.get_min_jitter() / 4;
-constexpr Duration echo_interval = default_timing.get_operation_timeout();
 /// A lost packet that no later one follows then costs no more than one that a heartbeat follows. A value
 /// below TCP's acknowledgement delay of 40 ms adds a fifth more packets (journal/packet-loss.md).
 constexpr Duration min_retransmission_timeout = default_timing.heartbeat_interval;
-/// With fewer, a node cannot tell its own network from theirs.
-constexpr size_t min_probed_peer_count = 3;
-/// A node sends probes only for this long after a message was later than min_probed_delay, so that a healthy
-/// network carries none.
-constexpr Duration probing_duration = default_timing.close_timeout;
-constexpr Duration min_probed_delay = default_timing.get_min_jitter() / 4;
-/// With each echo, so that the round trip of a longer route stops counting as congestion.
-constexpr Duration min_round_trip_increase = 1ms;
 constexpr size_t max_handshake_body_size = 4096;
 constexpr size_t max_unidentified_connection_count = 4096;
 /// Each peer opens one or two.
 constexpr size_t max_accepted_connection_count = 16'384;
 
-struct ManagedLink final : Link {
-  using Link::connection_;
-  using Link::id_;
-  using Link::is_dialed_;
-  using Link::is_silent_to_peer_;
-  using Link::is_suspected_;
-  using Link::is_suspected_by_peer_;
-  using Link::is_up_;
-  using Link::is_urgent_connection_up_;
-  using Link::jitter_;
-  using Link::last_send_time_;
-  using Link::peer_;
-  using Link::permissions_;
-  using Link::round_trip_time_;
-  using Link::runtime_;
-  using Link::shared_jitter_;
-  using Link::urgent_connection_;
-
-  NodeId dialed_peer = NodeId::none;
-  std::string address;
-  /// The current connection has delivered the peer's Hello.
-  bool is_identified = false;
-  /// The address changed, so the connection is gone, but on_down has not run yet.
-  bool has_unreported_close = false;
-  bool has_urgent_messages = false;
-  bool is_peer_lagging = false;
-  /// Added to the heartbeat interval and the silence timeouts; see LinkIdleness.
-  Duration idle_allowance{};
-  Instant next_echo_time;
-  Duration min_round_trip_time = Duration::max();
-  /// The unanswered probes of the CongestionMeter: the send time in the echo, and the probe's number.
-  std::deque<std::pair<Instant, uint64_t>> congestion_probes;
-  /// Which of the latest round trips were late.
-  std::bitset<16> late_echoes;
-  Instant last_receive_time;
-  Instant last_progress_time;
-  uint64_t received_size = 0;
-  /// Observed times.
-  std::optional<Instant> probe_time;
-  /// The start of the connection; for a dialed link, its latest progress.
-  Instant connect_time;
-  Instant silence_start;
-  Instant reconnect_time;
-  /// Set for a dialed link. The hedges of its budget are the reopenings of the urgent connection.
-  std::optional<RetryPolicy> retry;
-};
+/// Throws CodedProtocolError if `link` must not accept `hello`.
+void validate_hello(const ManagedLink& link, const Hello& hello, NodeId self) {
+  if (hello.version < min_peer_protocol_version) {
+    throw CodedProtocolError(
+        ErrorCode::unsupported_version,
+        fmt::format("peer protocol version {} is below this node's minimum of {}: "
+                    "nodes of release 0.4.0 and earlier cannot share a cluster with later ones",
+                    hello.version, min_peer_protocol_version));
+  }
+  const NodeId expected = link.is_dialed_ ? link.dialed_peer : hello.expected_peer;
+  const NodeId actual = link.is_dialed_ ? hello.node : self;
+  if (expected != NodeId::none && expected != actual) {
+    throw CodedProtocolError(ErrorCode::unavailable,
+                             fmt::format("expected node {:x} at this address, found node {:x}",
+                                         to_integer(expected), to_integer(actual)));
+  }
+  // Every node uses Role::coordinator on its directory links, and no receiver trusts that role.
+  if (hello.role != Role::coordinator) link.permissions_.require_role(hello.role);
+}
 
 }  // namespace
-
-void Link::handle_unknown_frame(const Frame& frame) const {
-  if (peer_.version <= peer_protocol_version)
-    throw ProtocolError(fmt::format("this node does not accept message type={} on this link", frame.type));
-}
 
 class LinkPool::Impl {
  public:
@@ -147,15 +101,6 @@ class LinkPool::Impl {
     removed_links_.push_back(std::move(entry.mapped()));
   }
 
-  Duration probe_link(ManagedLink& link) {
-    const Instant last_echo_time = link.next_echo_time - echo_interval;
-    if (!link.probe_time && runtime_.now() - last_echo_time >= min_check_interval) {
-      link.probe_time = runtime_.get_observed_time();
-      send_echo(link);
-    }
-    return link.probe_time ? runtime_.get_observed_time() - *link.probe_time : 0us;
-  }
-
   float compute_late_echo_share() const {
     std::vector<float> shares;
     for (const auto& [id, link] : links_) {
@@ -168,7 +113,7 @@ class LinkPool::Impl {
     return shares.size() < 3 ? 0 : shares[(shares.size() - 1) / 2];
   }
 
-  Duration get_network_delay() const { return network_delay_; }
+  const NetworkMeter& get_network_meter() const { return network_; }
   const Timing& get_timing() const { return timing_; }
 
   Link* find(LinkId id) const {
@@ -184,7 +129,7 @@ class LinkPool::Impl {
   bool has_responsive_link() const {
     return std::ranges::any_of(links_, [](const auto& item) {
       const ManagedLink& link = *item.second;
-      return !link.peer_.is_urgent && link.idle_allowance == 0us && link.is_responsive();
+      return !link.peer_.is_urgent && link.is_responsive();
     });
   }
 
@@ -283,7 +228,8 @@ class LinkPool::Impl {
     close_urgent_connection(link);
     link.is_identified = link.is_up_ = link.is_silent_to_peer_ = link.is_suspected_by_peer_ =
         link.is_peer_lagging = false;
-    link.idle_allowance = 0us;
+    link.is_idle_ = link.is_peer_idle_ = false;
+    link.request_time_.reset();
     link.min_round_trip_time = Duration::max();
     link.congestion_probes.clear();
   }
@@ -299,20 +245,19 @@ class LinkPool::Impl {
     }
     if (!link.is_identified) return handle_first_frame(link, frame);
     link.received_size += frame_header_size + frame.body.size();
-    if (!link.peer_.is_urgent) record_arrival(link, runtime_.get_observed_time());
+    if (!link.peer_.is_urgent) {
+      record_arrival(link, runtime_.get_observed_time());
+      detector_.record_message(link, frame.type);
+    }
     // A handler may have hung up.
-    if (!link.is_up_ || frame.type == Heartbeat::type) return;
+    if (!link.is_up_ || frame.type == Heartbeat::type || frame.type == IdleHeartbeat::type) return;
     if (frame.type == SilenceReport::type) {
       const auto report = decode<SilenceReport>(frame.body);
       link.is_silent_to_peer_ = report.is_silent;
       link.is_suspected_by_peer_ = report.is_suspected;
       if (report.is_suspected && handlers_.on_suspicion_change) handlers_.on_suspicion_change(link);
     } else if (frame.type == Echo::type) {
-      handle_echo(link, decode<Echo>(frame.body));
-    } else if (frame.type == LinkIdleness::type) {
-      const auto idleness = decode<LinkIdleness>(frame.body);
-      link.idle_allowance = idleness.is_idle ? timing_.silence_timeout : 0us;
-      if (!link.is_dialed_) link.send(idleness);
+      network_.handle_echo(link, decode<Echo>(frame.body));
     } else if (handlers_.on_frame) {
       link.permissions_.require_message_type(frame.type);
       handlers_.on_frame(link, frame);
@@ -320,14 +265,7 @@ class LinkPool::Impl {
   }
 
   void record_arrival(ManagedLink& link, Instant arrival_time) {
-    const Duration gap = arrival_time - std::exchange(link.silence_start, arrival_time) - link.idle_allowance;
-    if (gap > timing_.heartbeat_interval) {
-      const Duration lateness = std::min(gap, timing_.silence_timeout) - timing_.heartbeat_interval;
-      link.jitter_.add_sample(arrival_time, lateness);
-      extend_probing(lateness);
-      if (link.get_peer_role() != Role::coordinator)
-        lateness_meter_.add_sample(link.get_peer(), arrival_time, lateness);
-    }
+    detector_.record_arrival(link, arrival_time);
     if (!link.is_up_) {
       end_silence(link);
     } else if (link.is_suspected_) {
@@ -344,28 +282,6 @@ class LinkPool::Impl {
     if (handlers_.on_suspicion_change) handlers_.on_suspicion_change(link);
   }
 
-  void send_echo(ManagedLink& link) {
-    link.next_echo_time = runtime_.now() + echo_interval;
-    link.send(Echo{.send_time = runtime_.now().time_since_epoch()});
-  }
-
-  void handle_echo(ManagedLink& link, const Echo& echo) {
-    if (!echo.is_reply) return link.send(Echo{.is_reply = true, .send_time = echo.send_time});
-    if (!link.congestion_probes.empty() && link.congestion_probes.front().first == Instant(echo.send_time)) {
-      congestion_.add_reply(link.congestion_probes.front().second, runtime_.get_observed_time());
-      return link.congestion_probes.pop_front();
-    }
-    link.probe_time.reset();
-    const Duration sample = runtime_.now() - std::clamp(Instant(echo.send_time), Instant(), runtime_.now());
-    link.min_round_trip_time =
-        std::min(sample - min_round_trip_increase, link.min_round_trip_time) + min_round_trip_increase;
-    extend_probing(sample - link.min_round_trip_time);
-    // Queueing only adds to a sample, so the estimate falls at once and rises gradually.
-    const Duration limit = link.round_trip_time_ == 0us ? timing_.silence_timeout : 2 * link.round_trip_time_;
-    link.round_trip_time_ = std::min(sample, limit);
-    (link.late_echoes <<= 1).set(0, sample > limit + timing_.get_min_jitter());
-  }
-
   void handle_first_frame(ManagedLink& link, const Frame& frame) {
     link.permissions_ = PeerPermissions(link.connection_->get_certificate_names());
     if (frame.type == StatusRequest::type && !link.is_dialed_) {
@@ -378,22 +294,7 @@ class LinkPool::Impl {
           "this is a peer port: expected Hello or StatusRequest, received message type {}", frame.type));
     }
     const auto hello = decode<Hello>(frame.body);
-    if (hello.version < min_peer_protocol_version) {
-      throw CodedProtocolError(
-          ErrorCode::unsupported_version,
-          fmt::format("peer protocol version {} is below this node's minimum of {}: "
-                      "nodes of release 0.4.0 and earlier cannot share a cluster with later ones",
-                      hello.version, min_peer_protocol_version));
-    }
-    const NodeId expected = link.is_dialed_ ? link.dialed_peer : hello.expected_peer;
-    const NodeId actual = link.is_dialed_ ? hello.node : self_.node;
-    if (expected != NodeId::none && expected != actual) {
-      throw CodedProtocolError(ErrorCode::unavailable,
-                               fmt::format("expected node {:x} at this address, found node {:x}",
-                                           to_integer(expected), to_integer(actual)));
-    }
-    // Every node uses Role::coordinator on its directory links, and no receiver trusts that role.
-    if (hello.role != Role::coordinator) link.permissions_.require_role(hello.role);
+    validate_hello(link, hello, self_.node);
     if (is_fenced(hello.node)) {
       throw CodedProtocolError(ErrorCode::unauthorized,
                                fmt::format("node {:x} was declared lost", to_integer(hello.node)));
@@ -438,6 +339,10 @@ class LinkPool::Impl {
     spdlog::debug("link closed: peer={:x} address={} reason={:?}", to_integer(link.get_peer()), link.address,
                   reason);
     const bool was_reported_up = link.is_identified && !link.peer_.is_urgent;
+    if (was_reported_up && link.is_up_) {
+      detector_.record_trouble(link);
+      schedule_check({});
+    }
     if (link.is_dialed_) {
       detach_connection(link);
       const Instant observed_time = runtime_.get_observed_time();
@@ -477,69 +382,36 @@ class LinkPool::Impl {
     // Handlers may add and remove links; removed ones stay allocated until the next check.
     checked_links_.clear();
     for (const auto& [id, link] : links_) checked_links_.push_back(link.get());
-    measure_congestion(now, observed_time);
+    network_.measure_congestion(checked_links_);
     Duration delay = timing_.heartbeat_interval;
     for (ManagedLink* link : checked_links_) {
-      link->shared_jitter_ = std::max(get_congestion_jitter(), common_lateness_);
+      link->shared_jitter_ = std::max(network_.get_congestion_jitter(), network_.get_common_lateness());
       if (is_fence_check_due && link->is_identified && is_fenced(link->get_peer())) {
         fail_link(*link, "the peer was declared lost");
       } else if (link->connection_ != nullptr) {
         if (link->peer_.is_urgent) continue;
-        if (link->is_identified) delay = std::min(delay, send_periodic_messages(*link, now));
+        if (link->is_identified) delay = std::min(delay, send_periodic_messages(*link));
         delay = std::min(delay, check_connection(*link, now, observed_time));
       } else if (find(link->id_) != nullptr) {
         delay = std::min(delay, check_reconnect(*link, observed_time));
       }
     }
+    if (detector_.is_probe_due()) {
+      detector_.probe_idle_links(checked_links_);
+      delay = std::min(delay, timing_.get_min_jitter());
+    }
     last_check_observed_time_ = observed_time;
     if (!links_.empty()) schedule_check(std::max(delay, min_check_interval));
   }
 
-  /// A queue that has grown to some length can grow as much again between two messages.
-  Duration get_congestion_jitter() const { return 2 * network_delay_; }
-
-  void extend_probing(Duration delay) {
-    if (delay > min_probed_delay) probing_end_time_ = runtime_.now() + probing_duration;
-  }
-
-  /// Updates the network delay, and sends the next probe.
-  void measure_congestion(Instant now, Instant observed_time) {
-    if (now < next_congestion_probe_time_) return;
-    next_congestion_probe_time_ = now + timing_.get_min_jitter();
-    common_lateness_ = lateness_meter_.compute_lateness(observed_time);
-    std::vector<ManagedLink*> links;
-    // Control links are few and slow at a node, and too many at a coordinator.
-    std::ranges::copy_if(checked_links_, std::back_inserter(links), [](const ManagedLink* link) {
-      return link->is_up_ && link->min_round_trip_time != Duration::max() && link->idle_allowance == 0us &&
-             link->get_peer_role() != Role::coordinator;
-    });
-    if (links.size() < min_probed_peer_count || now >= probing_end_time_) {
-      congestion_ = {};
-      network_delay_ = 0us;
-      return;
-    }
-    network_delay_ = congestion_.compute_delay(observed_time);
-    extend_probing(network_delay_);
-    // Links that opened together often share a zone or a role, and then fail together.
-    ManagedLink& link =
-        *links[combine_keys(to_integer(self_.node), congestion_.get_probe_count()) % links.size()];
-    link.congestion_probes.emplace_back(now, congestion_.add_probe(observed_time + link.min_round_trip_time));
-    link.send(Echo{.send_time = now.time_since_epoch()});
-  }
-
   /// Returns the time until the next heartbeat is due.
-  Duration send_periodic_messages(ManagedLink& link, Instant now) {
-    if (now >= link.next_echo_time && link.is_up_) {
-      send_echo(link);
+  Duration send_periodic_messages(ManagedLink& link) {
+    const Duration delay = detector_.send_heartbeat_if_due(link);
+    if (link.is_up_ && network_.is_echo_due(link)) {
+      network_.send_echo(link);
       if (link.has_urgent_messages && link.urgent_connection_ == nullptr) open_urgent_connection(link);
     }
-    // Heartbeats are sent at 4/5 of their interval, so that one pass serves many idle links. A link that
-    // carries 30 frames a second is never idle for that long.
-    if (now - link.last_send_time_ >= link.idle_allowance + timing_.heartbeat_interval * 4 / 5) {
-      if (link.get_queued_size() == 0) link.send(Heartbeat{});
-      link.last_send_time_ = now;
-    }
-    return link.last_send_time_ + link.idle_allowance + timing_.heartbeat_interval - now;
+    return delay;
   }
 
   void check_attempt(ManagedLink& link, Instant observed_time) {
@@ -572,28 +444,21 @@ class LinkPool::Impl {
       record_arrival(link, std::max({link.silence_start, last_check_observed_time_,
                                      observed_time - (now - receive_time)}));
     }
-    const Duration silence =
-        observed_time - link.silence_start - link.idle_allowance -
-        (link.is_peer_lagging || runtime_.is_starved() ? timing_.get_lag_allowance() : 0us);
-    if (silence < timing_.get_suspicion_timeout()) return timing_.get_suspicion_timeout() - silence;
-    // The timeout grows with the event loop's lag. Handling a false alarm takes CPU time, which on a busy
-    // node delays more input and causes further false alarms.
-    const Duration jitter = std::max({link.jitter_.get_jitter(observed_time), get_congestion_jitter(),
-                                      16 * runtime_.get_lag() - timing_.heartbeat_interval});
-    const Duration suspicion_timeout = timing_.get_suspicion_timeout(std::max(jitter, common_lateness_));
-    if (silence < suspicion_timeout) return suspicion_timeout - silence;
-    if (link.is_up_ && !link.is_suspected_) set_suspected(link, true);
-    const Duration failure_timeout = timing_.get_failure_timeout(jitter);
-    if (silence < failure_timeout) return failure_timeout - silence;
-    if (link.is_up_) {
-      spdlog::info("peer is silent: peer={:x} timeout_ms={}", to_integer(link.get_peer()),
-                   failure_timeout / 1ms);
+    using Verdict = FailureDetector::Verdict;
+    const auto [verdict, delay] = detector_.judge_silence(link);
+    if (verdict >= Verdict::suspected && link.is_up_ && !link.is_suspected_) {
+      detector_.record_trouble(link);
+      set_suspected(link, true);
+    }
+    if (verdict >= Verdict::failed && link.is_up_) {
+      spdlog::info("peer is silent: peer={:x} silence_ms={}", to_integer(link.get_peer()),
+                   (observed_time - link.silence_start) / 1ms);
       link.send(SilenceReport{.is_silent = true});
       report_loss(link, LinkLoss::silent);
-    } else if (link.is_identified && silence >= timing_.close_timeout) {
+    } else if (verdict == Verdict::disconnected && link.is_identified) {
       fail_link(link, "silence timeout");
     }
-    return Duration::max();
+    return delay;
   }
 
   /// Returns the time until the link needs another check.
@@ -627,12 +492,8 @@ class LinkPool::Impl {
 
   std::unique_ptr<Timer> check_timer_;
   Instant next_check_time_;
-  CongestionMeter congestion_;
-  Duration network_delay_{};
-  LatenessMeter lateness_meter_;
-  Duration common_lateness_{};
-  Instant next_congestion_probe_time_;
-  Instant probing_end_time_;
+  NetworkMeter network_{runtime_, self_.node, timing_};
+  FailureDetector detector_{runtime_, network_, timing_};
   Instant next_fence_check_time_;
   Instant next_refusal_report_time_;
   Instant last_check_observed_time_;
@@ -655,11 +516,13 @@ void LinkPool::set_peer_lagging(Link& link, bool is_lagging) {
   static_cast<ManagedLink&>(link).is_peer_lagging = is_lagging;
 }
 
-Duration LinkPool::probe_link(Link& link) { return impl_->probe_link(static_cast<ManagedLink&>(link)); }
+Duration LinkPool::probe_link(Link& link) {
+  return impl_->get_network_meter().probe_link(static_cast<ManagedLink&>(link));
+}
 
 float LinkPool::compute_late_echo_share() const { return impl_->compute_late_echo_share(); }
 
-Duration LinkPool::get_network_delay() const { return impl_->get_network_delay(); }
+Duration LinkPool::get_network_delay() const { return impl_->get_network_meter().get_network_delay(); }
 
 const Timing& LinkPool::get_timing() const { return impl_->get_timing(); }
 

@@ -183,10 +183,6 @@ void ProcessorPlacement::penalize_processor(ProcessorView& processor, Instant no
   processor.penalty_end = now + penalty_duration;
 }
 
-bool ProcessorPlacement::is_full(const ProcessorView& processor) const {
-  return processor.load && !has_capacity(processor, {last_cost_microcores_, Reservation::failover});
-}
-
 bool ProcessorPlacement::has_failover_capacity() const {
   // Only large tracks run out of capacity in a window, and a merger has few of them on one processor.
   constexpr uint64_t min_spare_track_count = 3;

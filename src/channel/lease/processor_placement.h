@@ -35,8 +35,6 @@ struct ProcessorView {
   bool is_in_own_zone = false;
   /// Dialed only for the leases of an earlier leader, which move away so that links do not accumulate.
   bool is_inherited = false;
-  /// The last LinkIdleness on the current connection.
-  bool is_link_idle = false;
   Instant dial_time;
   Instant up_time;
   Instant down_time;
@@ -83,8 +81,6 @@ class ProcessorPlacement {
   void set_covers_pool(bool covers_pool) { covers_pool_ = covers_pool; }
   /// Returns whether a track has found no capacity since the previous call.
   bool take_shortage() { return std::exchange(has_shortage_, false); }
-  /// True if not even a failover of this merger's latest kind of track would fit.
-  bool is_full(const ProcessorView& processor) const;
   /// False if the tracks of a failed processor might have to wait for a wider window.
   bool has_failover_capacity() const;
   /// Decides how many leases may move until the next call. `rounding` is random, from 0 to 1.

@@ -55,11 +55,10 @@ struct Echo {
   Duration send_time{};
 };
 
-/// The dialing node needs no quick failure detection on this link, so both ends space their heartbeats by one
-/// more silence timeout. The receiver applies it and returns it, and only then does the sender apply it.
-struct LinkIdleness {
+/// A Heartbeat on a link without work. Until the sender's next Heartbeat or work, its messages may be two
+/// more silence timeouts apart.
+struct IdleHeartbeat {
   static constexpr MessageType type = 105;
-  bool is_idle = false;
 };
 
 }  // namespace tracksplit

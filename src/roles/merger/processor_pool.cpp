@@ -45,7 +45,6 @@ void ProcessorPool::handle_link_down(NodeId node, LinkLoss loss) {
   processor->health = loss == LinkLoss::closed ? ProcessorHealth::disconnected : ProcessorHealth::silent;
   if (loss == LinkLoss::silent) return;
   processor->load.reset();
-  processor->is_link_idle = false;
 }
 
 void ProcessorPool::handle_load(NodeId node, const ProcessorLoad& load) {
@@ -99,12 +98,6 @@ void ProcessorPool::handle_tick(bool has_replicas) {
     window_scale_time_ = now;
   }
   refresh_links();
-  // Heartbeats take time that a full processor needs. It is no target until a report shows that it is alive.
-  for (const auto& [id, processor] : placement_.get_processors()) {
-    const bool is_idle = processor.use_count() == 1 && placement_.is_full(*processor);
-    if (processor->is_up() && std::exchange(processor->is_link_idle, is_idle) != is_idle)
-      processor->link->send(LinkIdleness{is_idle});
-  }
   // The processors that were added last must have had time to report their load.
   const bool is_too_full = now >= next_balance_time_ && now - window_scale_time_ >= window_settle_time &&
                            !placement_.has_failover_capacity();

@@ -83,23 +83,6 @@ TEST_F(LinkPoolTest, SuspectsASilentPeerEarlyAndAnIdleOneNever) {
   EXPECT_EQ(acceptor->suspicion_count, 1);
 }
 
-TEST_F(LinkPoolTest, IdleLinkCarriesFewHeartbeatsUntilItIsNeededAgain) {
-  Link& link = establish_link();
-  int heartbeat_count = 0;
-  simulation.get_network().add_frame_observer([&](const auto&, const auto&, const Frame& frame) {
-    heartbeat_count += frame.type == Heartbeat::type ? 1 : 0;
-  });
-  link.send(LinkIdleness{true});
-  simulation.run_for(10s);
-  EXPECT_LT(heartbeat_count, 70) << "an active link carries 400";
-  link.send(LinkIdleness{false});
-  simulation.run_for(100ms);
-  EXPECT_EQ(dialer.suspicion_count + acceptor->suspicion_count, 0);
-  acceptor_host.pause();
-  simulation.run_for(75ms);
-  EXPECT_EQ(dialer.suspicion_count, 1);
-}
-
 TEST_F(LinkPoolTest, StopsSuspectingAPeerThatStallsRegularly) {
   establish_link();
   for (int count = 0; count < 50; ++count) {

@@ -79,7 +79,7 @@ std::string describe_value(const Value& value) {
 }
 
 void log_frame(const SimulatedRuntime& sender, const SimulatedRuntime&, const Frame& frame) {
-  if (frame.type == Heartbeat::type) return;
+  if (frame.type == Heartbeat::type || frame.type == IdleHeartbeat::type) return;
   const bool is_known =
       dispatch_frame<Error, PublishRequest, PublishAccepted, PublishAck, WatchRequest, WatchAccepted, Hello,
                      RegisterNode, RedirectNode, DirectoryUpdate, OpenChannel, OpenChannelReply,

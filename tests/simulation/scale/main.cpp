@@ -133,7 +133,7 @@ class ScaleRun {
 
   /// Control traffic is everything to or from a coordinator. Heartbeats are counted on all links.
   void count_frame(const SimulatedRuntime& sender, const SimulatedRuntime& receiver, const Frame& frame) {
-    if (frame.type == Heartbeat::type) ++traffic_.heartbeat_count;
+    if (frame.type == Heartbeat::type || frame.type == IdleHeartbeat::type) ++traffic_.heartbeat_count;
     if (std::ranges::none_of(coordinator_hosts_,
                              [&](const auto* host) { return host == &sender || host == &receiver; }))
       return;

@@ -1,0 +1,40 @@
+#include "adapters/links/link.h"
+
+#include <fmt/format.h>
+
+#include "protocol/peer/lease_messages.h"
+#include "protocol/peer/stream_messages.h"
+
+namespace tracksplit {
+
+bool is_work_message(MessageType type) {
+  switch (type) {
+    case Heartbeat::type:
+    case IdleHeartbeat::type:
+    case Echo::type:
+    case IngestClock::type:
+    case ProcessorLoad::type:
+      return false;
+    default:
+      return true;
+  }
+}
+
+void Link::handle_unknown_frame(const Frame& frame) const {
+  if (peer_.version <= peer_protocol_version)
+    throw ProtocolError(fmt::format("this node does not accept message type={} on this link", frame.type));
+}
+
+void Link::record_send(MessageType type) {
+  last_send_time_ = runtime_->now();
+  if (!is_work_message(type)) return;
+  last_work_time_ = last_send_time_;
+  is_idle_ = false;
+  expect_answer();
+}
+
+void Link::expect_answer() {
+  if (is_peer_idle_ && !request_time_) request_time_ = runtime_->get_observed_time();
+}
+
+}  // namespace tracksplit
