@@ -126,7 +126,7 @@ class LoadGenerator {
 
 void measure_processor(const LoadOptions& load_options, const ThreadPoolOptions& pool_options,
                        Duration batch_interval) {
-  EventLoop loop({.batch_interval = batch_interval, .min_batch_utilization = 0});
+  EventLoop loop({.batch_interval = batch_interval, .min_batch_event_count = 0});
   SelfDirectory directory;
   ThreadPool pool(loop, pool_options);
   const Processor processor(loop, directory, pool, {});

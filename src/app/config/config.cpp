@@ -62,9 +62,10 @@ void read_event_loops(const ConfigTable& root, std::map<Role, EventLoopOptions>&
                                                      {Role::audio_processor, "processor"},
                                                      {Role::edge, "edge"}};
   for (const auto& [role, name] : tables) {
-    if (role != Role::coordinator && role != Role::edge) loops[role].batch_interval = 500us;
+    // An ingest gets one event for each unit. The other roles get the batches that it and the stages form.
+    if (role != Role::coordinator && role != Role::edge)
+      loops[role].batch_interval = role == Role::ingest ? 2ms : 750us;
     root.get_table(name).read("batch_interval_ms", loops[role].batch_interval, 0us, 20ms);
-    loops[role].idle_batch_interval = loops[role].batch_interval * 3 / 2;
   }
   EventLoopOptions& edge = loops[Role::edge];
   edge.priority = CorePriority::foreground;
@@ -133,6 +134,7 @@ void read_ingest(const ConfigTable& table, IngestOptions& options) {
 
 void read_processor(const ConfigTable& table, ThreadPoolOptions& options) {
   table.read("completion_interval_us", options.completion_interval, 1us, 20ms);
+  table.read("busy_completion_interval_us", options.busy_completion_interval, 0us, 20ms);
   table.read("inline_budget_us", options.inline_budget, 0us, 5ms);
 }
 

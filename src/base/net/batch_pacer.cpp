@@ -1,6 +1,6 @@
 #include "base/net/batch_pacer.h"
 
-#include "base/core/load_level.h"
+#include <utility>
 
 namespace tracksplit {
 namespace {
@@ -9,18 +9,11 @@ constexpr Duration min_window_length = 100ms;
 
 }  // namespace
 
-void BatchPacer::add_iteration(Instant now, size_t ready_count) {
-  // Without a ready descriptor, the event is a timer.
-  window_event_count_ += std::max<int64_t>(static_cast<int64_t>(ready_count), 1);
+void BatchPacer::add_events(Instant now, size_t event_count) {
+  window_event_count_ += static_cast<int64_t>(event_count);
   if (now - window_start_ < min_window_length) return;
-  mean_event_interval_ = (now - std::exchange(window_start_, now)) / std::exchange(window_event_count_, 0);
-}
-
-Duration BatchPacer::get_interval(float utilization) const {
-  // With less than one event per interval, the sleep would add more wake-ups than it saves.
-  if (is_loop_idle(utilization) && mean_event_interval_ < options_.idle_batch_interval)
-    return options_.idle_batch_interval;
-  return options_.is_polling || utilization >= options_.min_batch_utilization ? options_.batch_interval : 0us;
+  const Duration window_length = now - std::exchange(window_start_, now);
+  is_batching_ = std::exchange(window_event_count_, 0) * interval_ >= min_event_count_ * window_length;
 }
 
 }  // namespace tracksplit

@@ -1,24 +1,31 @@
 #pragma once
 
-#include "base/net/event_loop.h"
+#include <cstddef>
+#include <cstdint>
+
+#include "base/core/time.h"
 
 namespace tracksplit {
 
-/// Chooses the least time between the starts of two iterations of an event loop.
+/// Decides whether events are frequent enough that waiting for further ones saves CPU time.
 class BatchPacer {
  public:
-  /// `options` must outlive the pacer.
-  BatchPacer(const EventLoopOptions& options, Instant now) : options_(options), window_start_(now) {}
+  BatchPacer(Duration interval, uint32_t min_event_count, Instant now)
+      : interval_(interval),
+        min_event_count_(min_event_count),
+        window_start_(now),
+        is_batching_(min_event_count == 0) {}
 
-  /// An iteration started at `now` with `ready_count` ready descriptors.
-  void add_iteration(Instant now, size_t ready_count);
-  Duration get_interval(float utilization) const;
+  void add_events(Instant now, size_t event_count);
+  /// Returns `interval` if it has recently held `min_event_count` events on average, and otherwise zero.
+  Duration get_interval() const { return is_batching_ ? interval_ : 0us; }
 
  private:
-  const EventLoopOptions& options_;
+  Duration interval_;
+  uint32_t min_event_count_;
   Instant window_start_;
   int64_t window_event_count_ = 0;
-  Duration mean_event_interval_ = Duration::max();
+  bool is_batching_;
 };
 
 }  // namespace tracksplit

@@ -84,7 +84,7 @@ struct EventLoop::Impl {
       wake_time = std::min(wake_time, idle_start + probe_wait_time);
 
     Duration planned_wait{};
-    const Duration batch_wait = iteration_start + pacer.get_interval(meter.get_utilization()) - idle_start;
+    const Duration batch_wait = iteration_start + pacer.get_interval() - idle_start;
     if (batch_wait > 0us && !tcp.has_unread_input) {
       std::this_thread::sleep_for(batch_wait);
       planned_wait = batch_wait;
@@ -97,7 +97,8 @@ struct EventLoop::Impl {
     core.yield_to_foreground();
     advance_clocks(planned_wait + timeout);
     record_lateness(now - (idle_start + timeout));
-    pacer.add_iteration(now, poller.get_ready_count());
+    // Without a ready descriptor, the event is a timer.
+    pacer.add_events(now, std::max<size_t>(poller.get_ready_count(), 1));
 
     overrun_time = now + overrun_interval;
     poller.dispatch_events([&] {
@@ -196,7 +197,7 @@ struct EventLoop::Impl {
   Instant last_read_time = now;
   Instant observed_time = now;
   LoopMeter meter{now, read_thread_cpu_time};
-  BatchPacer pacer{options, now};
+  BatchPacer pacer{options.batch_interval, options.is_polling ? 0 : options.min_batch_event_count, now};
 };
 
 EventLoop::EventLoop(const EventLoopOptions& options) : impl_(std::make_unique<Impl>(*this, options)) {}

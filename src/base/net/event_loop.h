@@ -11,14 +11,12 @@ class UniqueDescriptor;
 struct AcceptedSocket;
 
 struct EventLoopOptions {
-  /// While utilization is at least `min_batch_utilization`, iterations start at most this often, so that
-  /// each wake-up and system call carries more messages. It adds up to this much delay per hop; see
-  /// journal/merger-cpu.md.
+  /// While at least `min_batch_event_count` events arrive in this time, iterations start at most this often,
+  /// so that each wake-up and system call carries more messages. It adds up to this much delay per hop; see
+  /// journal/convoys.md.
   Duration batch_interval{};
-  float min_batch_utilization = 0.1F;
-  /// Replaces `batch_interval` while the loop is mostly idle but has events more often than this. Such a loop
-  /// spends most of its CPU time on wake-ups, and has no queueing delay; see journal/cost-per-frame.md.
-  Duration idle_batch_interval{};
+  /// With fewer, the sleep and the wait after it would cost about as many wake-ups as they save.
+  uint32_t min_batch_event_count = 2;
   /// Sleeps for `batch_interval` instead of ever blocking in epoll, so that no sender on this machine pays
   /// for waking the loop. Off because it never idles; it is for load generators (journal/edge-send-path.md).
   bool is_polling = false;

@@ -13,6 +13,8 @@ namespace {
 /// A worker takes this much work at once. It is also the longest that a task waits while a thread is idle.
 constexpr Duration max_batch_cost = 500us;
 constexpr Duration max_inline_task_cost = 200us;
+/// Smaller batches split up among the mergers, and then share no write.
+constexpr uint32_t min_completion_batch_size = 6;
 
 Duration get_limited_cost(const Task& task) { return std::clamp(task.cost, 1us, max_batch_cost); }
 
@@ -21,6 +23,8 @@ Duration get_limited_cost(const Task& task) { return std::clamp(task.cost, 1us, 
 ThreadPool::ThreadPool(Runtime& runtime, ThreadPoolOptions options)
     : runtime_(runtime),
       options_(options),
+      completion_pacer_(options.busy_completion_interval, min_completion_batch_size, runtime.now()),
+      completion_interval_(options.completion_interval),
       hand_over_timer_(runtime.create_timer([this] { hand_over_submitted_tasks(); })),
       collect_timer_(runtime.create_timer([this] { collect_finished_tasks(); })),
       responsive_worker_count_(options.thread_count),
@@ -61,6 +65,9 @@ float ThreadPool::measure_utilization() {
 }
 
 void ThreadPool::hand_over_submitted_tasks() {
+  completion_pacer_.add_events(runtime_.now(), submitted_tasks_.size());
+  completion_interval_.store(std::max(options_.completion_interval, completion_pacer_.get_interval()),
+                             std::memory_order_relaxed);
   std::unique_lock lock(mutex_);
   const bool allows_inline = run_queue_.empty() && !is_loop_busy(runtime_.get_utilization());
   Duration inline_budget = allows_inline ? options_.inline_budget : 0us;
@@ -161,7 +168,7 @@ Duration ThreadPool::take_batch(std::vector<ScheduledTask>& batch) {
 std::chrono::nanoseconds ThreadPool::run_batch(std::vector<ScheduledTask>& batch) const {
   const auto start_time = std::chrono::steady_clock::now();
   auto end_time = start_time;
-  const Duration interval = options_.completion_interval;
+  const Duration interval = completion_interval_.load(std::memory_order_relaxed);
   for (auto& [due_time, task] : batch) {
     task->run();
     end_time = std::chrono::steady_clock::now();

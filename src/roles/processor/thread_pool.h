@@ -1,11 +1,13 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <thread>
 
 #include "base/core/lifetime.h"
+#include "base/net/batch_pacer.h"
 #include "base/net/runtime.h"
 #include "roles/processor/task_queues.h"
 #include "roles/processor/thread_pool_options.h"
@@ -60,6 +62,9 @@ class ThreadPool final : public WorkExecutor {
 
   Runtime& runtime_;
   const ThreadPoolOptions options_;
+  BatchPacer completion_pacer_;
+  /// Work threads read it.
+  std::atomic<Duration> completion_interval_;
   std::vector<std::unique_ptr<Task>> submitted_tasks_;
   std::vector<ScheduledTask> inline_batch_;
   std::vector<ScheduledTask> collected_tasks_;

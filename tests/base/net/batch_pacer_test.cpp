@@ -7,31 +7,32 @@ namespace {
 
 class BatchPacerTest : public testing::Test {
  protected:
-  void run_iterations(Duration interval, size_t ready_count) {
-    for (const Instant end = now + 300ms; now < end; now += interval) pacer.add_iteration(now, ready_count);
+  void run_iterations(Duration interval, size_t event_count) {
+    for (const Instant end = now + 300ms; now < end; now += interval) pacer.add_events(now, event_count);
   }
 
-  const EventLoopOptions options{.batch_interval = 500us, .idle_batch_interval = 1ms};
   Instant now;
-  BatchPacer pacer{options, now};
+  BatchPacer pacer{1ms, 2, now};
 };
 
-TEST_F(BatchPacerTest, AnIdleLoopBatchesOnlyWhileEventsAreFrequent) {
-  EXPECT_EQ(pacer.get_interval(0.05F), 0us);
-  run_iterations(700us, 1);
-  EXPECT_EQ(pacer.get_interval(0.05F), 1ms);
-  run_iterations(2ms, 1);
-  EXPECT_EQ(pacer.get_interval(0.05F), 0us);
+TEST_F(BatchPacerTest, BatchesOnlyWhileEventsAreFrequent) {
+  EXPECT_EQ(pacer.get_interval(), 0us);
+  run_iterations(400us, 1);
+  EXPECT_EQ(pacer.get_interval(), 1ms);
+  run_iterations(600us, 1);
+  EXPECT_EQ(pacer.get_interval(), 0us);
 }
 
 TEST_F(BatchPacerTest, KeepsBatchingAlthoughThatSpacesTheIterations) {
-  run_iterations(1400us, 2);
-  EXPECT_EQ(pacer.get_interval(0.05F), 1ms);
+  run_iterations(1400us, 3);
+  EXPECT_EQ(pacer.get_interval(), 1ms);
 }
 
-TEST_F(BatchPacerTest, ABusyLoopUsesTheShorterInterval) {
-  run_iterations(700us, 10);
-  EXPECT_EQ(pacer.get_interval(0.5F), 500us);
+TEST_F(BatchPacerTest, AlwaysBatchesWithoutAMinimumCount) {
+  pacer = BatchPacer(1ms, 0, now);
+  EXPECT_EQ(pacer.get_interval(), 1ms);
+  run_iterations(50ms, 1);
+  EXPECT_EQ(pacer.get_interval(), 1ms);
 }
 
 }  // namespace

@@ -323,7 +323,7 @@ TEST(EventLoopLagTest, RisesWithTheLengthOfIterations) {
 }
 
 TEST(EventLoopBatchingTest, SpacesIterationsByTheBatchInterval) {
-  EventLoop loop({.batch_interval = 5ms, .min_batch_utilization = 0});
+  EventLoop loop({.batch_interval = 5ms, .min_batch_event_count = 0});
   std::vector<Instant> times;
   const PeriodicTimer timer(loop, 1us, [&] {
     times.push_back(loop.now());
