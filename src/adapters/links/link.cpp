@@ -27,10 +27,25 @@ void Link::handle_unknown_frame(const Frame& frame) const {
 
 void Link::record_send(MessageType type) {
   last_send_time_ = runtime_->now();
-  if (!is_work_message(type)) return;
-  last_work_time_ = last_send_time_;
+  if (is_work_message(type)) record_work();
+}
+
+void Link::record_work() {
+  last_work_time_ = last_send_time_ = runtime_->now();
   is_idle_ = false;
   expect_answer();
+}
+
+void Link::schedule_deferred_flush() {
+  if (deferral_timer_ == nullptr) deferral_timer_ = runtime_->create_timer([this] { flush_deferred(); });
+  deferral_timer_->start_at(last_send_time_ + max_deferral_time);
+}
+
+void Link::flush_deferred() {
+  if (deferred_.empty()) return;
+  deferral_timer_->cancel();
+  connection_->send_encoded(deferred_.take_all());
+  record_work();
 }
 
 void Link::expect_answer() {

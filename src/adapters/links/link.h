@@ -17,6 +17,8 @@ enum class LinkId : uint64_t { none = 0 };
 /// carried no work for a second is idle, and detects a failure late unless it is used; see FailureDetector.
 class Link {
  public:
+  static constexpr Duration max_deferral_time = default_timing.get_min_jitter() / 4;
+
   LinkId get_id() const { return id_; }
   NodeId get_peer() const { return peer_.node; }
   Role get_peer_role() const { return peer_.role; }
@@ -44,8 +46,18 @@ class Link {
   template <class Message>
   void send(const Message& message) {
     if (connection_ == nullptr) return;
+    if (!deferred_.empty()) flush_deferred();
     connection_->send(message);
     record_send(Message::type);
+  }
+  /// Like send, for a small message that is seldom awaited. On a link that was written within
+  /// max_deferral_time, it shares the packet of the next send, or waits for that time to end.
+  template <class Message>
+  void send_deferred(const Message& message) {
+    if (connection_ == nullptr || runtime_->now() >= last_send_time_ + max_deferral_time)
+      return send(message);
+    if (deferred_.empty()) schedule_deferred_flush();
+    write_frame(deferred_, message);
   }
   /// Like send, but after LinkPool::enable_urgent_messages it overtakes queued payloads. The receiver gets it
   /// on an accepted link of its own, on which it cannot answer.
@@ -62,6 +74,9 @@ class Link {
 
  protected:
   void record_send(MessageType type);
+  void record_work();
+  void schedule_deferred_flush();
+  void flush_deferred();
   /// Starts the short timeouts if the peer is idle. They last until anything arrives from it.
   void expect_answer();
 
@@ -85,6 +100,8 @@ class Link {
   std::optional<Instant> request_time_;
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<Connection> urgent_connection_;
+  ByteQueue deferred_;
+  std::unique_ptr<Timer> deferral_timer_;
   Duration round_trip_time_{};
   JitterEstimator jitter_;
   Duration shared_jitter_{};

@@ -224,6 +224,7 @@ class LinkPool::Impl {
   }
 
   static void detach_connection(ManagedLink& link) {
+    link.flush_deferred();
     link.connection_.reset();
     close_urgent_connection(link);
     link.is_identified = link.is_up_ = link.is_silent_to_peer_ = link.is_suspected_by_peer_ =

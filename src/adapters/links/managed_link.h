@@ -12,6 +12,7 @@ namespace tracksplit {
 struct ManagedLink final : Link {
   using Link::connection_;
   using Link::expect_answer;
+  using Link::flush_deferred;
   using Link::id_;
   using Link::is_dialed_;
   using Link::is_idle_;

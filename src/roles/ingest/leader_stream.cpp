@@ -137,7 +137,7 @@ void LeaderStream::send_to_leader(const InputUnit& message) {
     end_sequence[unit.source] = unit.sequence;
     send_suspension(end_sequence, "");
   }
-  link_->send(message);
+  unit.source == Source::audio ? link_->send_deferred(message) : link_->send(message);
   sent_end_[unit.source] = unit.sequence + 1;
   forwarded_end_[unit.source] = std::max(forwarded_end_[unit.source], unit.sequence + 1);
   send_times_.push_back(runtime_.now());

@@ -83,6 +83,31 @@ TEST_F(LinkPoolTest, SuspectsASilentPeerEarlyAndAnIdleOneNever) {
   EXPECT_EQ(acceptor->suspicion_count, 1);
 }
 
+TEST_F(LinkPoolTest, DeferredMessageWaitsOnlyAfterARecentSendAndKeepsItsOrder) {
+  Link& link = establish_link();
+  link.send(StatusReply{"first"});
+  simulation.run_for(Link::max_deferral_time);
+  link.send_deferred(StatusReply{"on a quiet link"});
+  link.send_deferred(StatusReply{"deferred"});
+  simulation.run_for(2ms);
+  EXPECT_THAT(acceptor->take_events(), ElementsAre("first", "on a quiet link"));
+  link.send(StatusReply{"next"});
+  link.send_deferred(StatusReply{"last"});
+  simulation.run_for(2ms);
+  EXPECT_THAT(acceptor->take_events(), ElementsAre("deferred", "next"));
+  simulation.run_for(Link::max_deferral_time);
+  EXPECT_THAT(acceptor->take_events(), ElementsAre("last"));
+}
+
+TEST_F(LinkPoolTest, CloseLinkDeliversDeferredMessages) {
+  Link& link = establish_link();
+  link.send(StatusReply{"first"});
+  link.send_deferred(StatusReply{"last"});
+  dialer.pool.close_link(link.get_id());
+  simulation.run_for(1s);
+  EXPECT_THAT(acceptor->take_events(), ElementsAre("first", "last", "closed"));
+}
+
 TEST_F(LinkPoolTest, StopsSuspectingAPeerThatStallsRegularly) {
   establish_link();
   for (int count = 0; count < 50; ++count) {
