@@ -48,16 +48,10 @@ TlsRecordCipher::TlsRecordCipher(const TlsSuite& suite, Direction direction, std
                                  uint64_t sequence_number)
     : suite_(suite),
       secret_(std::move(secret)),
-      cipher_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free),
+      cipher_(suite.cipher_library != nullptr ? suite.cipher_library : suite.library, suite.cipher_name,
+              suite.cipher_library != nullptr ? "?provider=tracksplit" : nullptr, direction),
       sequence_number_(sequence_number) {
-  EVP_CIPHER* algorithm =
-      suite.cipher_library != nullptr
-          ? EVP_CIPHER_fetch(suite.cipher_library, suite.cipher_name, "?provider=tracksplit")
-          : EVP_CIPHER_fetch(suite.library, suite.cipher_name, nullptr);
-  TRACKSPLIT_CHECK(!secret_.empty() && algorithm != nullptr &&
-                   EVP_CipherInit_ex2(cipher_.get(), algorithm, nullptr, nullptr,
-                                      direction == Direction::encrypt ? 1 : 0, nullptr) == 1);
-  EVP_CIPHER_free(algorithm);
+  TRACKSPLIT_CHECK(!secret_.empty());
   derive_keys();
 }
 
@@ -66,9 +60,9 @@ TlsRecordCipher::~TlsRecordCipher() { OPENSSL_cleanse(secret_.data(), secret_.si
 void TlsRecordCipher::derive_keys() {
   SecretExpander expander(suite_, secret_);
   std::array<uint8_t, EVP_MAX_KEY_LENGTH> key{};
-  expander.expand_label("key", std::span(key).first(EVP_CIPHER_CTX_get_key_length(cipher_.get())));
+  expander.expand_label("key", std::span(key).first(cipher_.get_key_size()));
   expander.expand_label("iv", base_nonce_);
-  TRACKSPLIT_CHECK(EVP_CipherInit_ex2(cipher_.get(), nullptr, key.data(), nullptr, -1, nullptr) == 1);
+  cipher_.set_key(std::span(key).first(cipher_.get_key_size()));
   OPENSSL_cleanse(key.data(), key.size());
 }
 
@@ -79,35 +73,11 @@ void TlsRecordCipher::update_keys() {
 }
 
 void TlsRecordCipher::start_record(const uint8_t* header) {
-  std::array<uint8_t, 12> nonce = base_nonce_;
+  auto nonce = base_nonce_;
   for (size_t index = 0; index < sizeof sequence_number_; ++index)
     nonce[nonce.size() - 1 - index] ^= static_cast<uint8_t>(sequence_number_ >> (8 * index));
   ++sequence_number_;
-  TRACKSPLIT_CHECK(EVP_CipherInit_ex2(cipher_.get(), nullptr, nullptr, nonce.data(), -1, nullptr) == 1);
-  process_data({header, header_size}, nullptr);
-}
-
-void TlsRecordCipher::process_data(std::span<const uint8_t> input, uint8_t* output) {
-  int size = 0;
-  TRACKSPLIT_CHECK(input.empty() || EVP_CipherUpdate(cipher_.get(), output, &size, input.data(),
-                                                     static_cast<int>(input.size())) == 1);
-}
-
-void TlsRecordCipher::finish_encryption(uint8_t* tag) {
-  int size = 0;
-  OSSL_PARAM parameters[] = {make_octets(OSSL_CIPHER_PARAM_AEAD_TAG, tag, tag_size),
-                             OSSL_PARAM_construct_end()};
-  TRACKSPLIT_CHECK(EVP_CipherFinal_ex(cipher_.get(), tag, &size) == 1 &&
-                   EVP_CIPHER_CTX_get_params(cipher_.get(), parameters) == 1);
-}
-
-bool TlsRecordCipher::finish_decryption(const uint8_t* tag) {
-  int size = 0;
-  uint8_t unused_output = 0;
-  const OSSL_PARAM parameters[] = {make_octets(OSSL_CIPHER_PARAM_AEAD_TAG, tag, tag_size),
-                                   OSSL_PARAM_construct_end()};
-  return EVP_CIPHER_CTX_set_params(cipher_.get(), parameters) == 1 &&
-         EVP_CipherFinal_ex(cipher_.get(), &unused_output, &size) == 1;
+  cipher_.start_message(nonce, {header, header_size});
 }
 
 }  // namespace tracksplit

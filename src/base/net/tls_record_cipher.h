@@ -2,12 +2,10 @@
 
 #include <array>
 #include <cstdint>
-#include <memory>
 #include <span>
 #include <vector>
 
-struct evp_cipher_ctx_st;
-struct ossl_lib_ctx_st;
+#include "base/net/aead_cipher.h"
 
 namespace tracksplit {
 
@@ -24,9 +22,9 @@ struct TlsSuite {
 /// start_record, any number of process_data, and one of the two finish methods (RFC 8446, 5.2 and 5.3).
 class TlsRecordCipher {
  public:
-  enum class Direction : uint8_t { decrypt, encrypt };
+  using Direction = AeadCipher::Direction;
   static constexpr size_t header_size = 5;
-  static constexpr size_t tag_size = 16;
+  static constexpr size_t tag_size = AeadCipher::tag_size;
 
   /// `sequence_number` counts the records that `secret` has protected so far.
   TlsRecordCipher(const TlsSuite& suite, Direction direction, std::vector<uint8_t> secret,
@@ -39,18 +37,18 @@ class TlsRecordCipher {
   void update_keys();
 
   void start_record(const uint8_t* header);
-  void process_data(std::span<const uint8_t> input, uint8_t* output);
-  void finish_encryption(uint8_t* tag);
+  void process_data(std::span<const uint8_t> input, uint8_t* output) { cipher_.process_data(input, output); }
+  void finish_encryption(uint8_t* tag) { cipher_.finish_encryption(tag); }
   /// Returns whether the record is authentic. Until then, its plaintext must not be used.
-  [[nodiscard]] bool finish_decryption(const uint8_t* tag);
+  [[nodiscard]] bool finish_decryption(const uint8_t* tag) { return cipher_.finish_decryption(tag); }
 
  private:
   void derive_keys();
 
   TlsSuite suite_;
   std::vector<uint8_t> secret_;
-  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> cipher_;
-  std::array<uint8_t, 12> base_nonce_{};
+  AeadCipher cipher_;
+  std::array<uint8_t, AeadCipher::nonce_size> base_nonce_{};
   uint64_t sequence_number_;
 };
 
