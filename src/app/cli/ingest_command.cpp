@@ -2,7 +2,7 @@
 
 #include "adapters/status/status_document.h"
 #include "app/cli/commands.h"
-#include "app/cli/node_runner.h"
+#include "app/cli/node_group.h"
 #include "app/cli/node_security.h"
 #include "app/cli/other_ingest_list.h"
 #include "app/config/default_addresses.h"
@@ -28,6 +28,7 @@ struct IngestFlags {
   WhipOptions whip;
   std::string srt_passphrase_path;
   bool allows_unencrypted_encoders = false;
+  uint32_t loop_count = 1;
 };
 
 /// Returns what the gateway needs to reach the ingests' client ports, or null for plaintext. It dials their
@@ -188,6 +189,16 @@ class IngestNode final : public Service {
   std::optional<MediaGateway> gateway_;
 };
 
+IngestFlags derive_loop_flags(IngestFlags flags, const NodeFlags& node_flags, uint32_t loop_index) {
+  flags.node = node_flags;
+  flags.gateway.conversion_cores /= flags.loop_count;
+  for (std::string* address :
+       {&flags.client_listen_address, &flags.gateway.rtmp_listen_address, &flags.gateway.rtmps_listen_address,
+        &flags.gateway.srt_listen_address, &flags.whip.listen_address})
+    *address = offset_address(*address, loop_index);
+  return flags;
+}
+
 void run_ingest(const IngestFlags& flags) {
   NodeRunner runner(flags.node, Role::ingest);
   IngestOptions options = runner.get_config().ingest;
@@ -237,7 +248,13 @@ void add_ingest_command(CLI::App& app) {
                    "Cores that converters of encoders' streams may reserve")
       ->check(CLI::NonNegativeNumber)
       ->capture_default_str();
-  command->callback([flags] { run_ingest(*flags); });
+  add_loop_count_flag(*command, flags->loop_count);
+  command->callback([flags] {
+    NodeGroup::run_nodes(flags->node, flags->loop_count,
+                         [&flags](const NodeFlags& node_flags, uint32_t loop_index) {
+                           run_ingest(derive_loop_flags(*flags, node_flags, loop_index));
+                         });
+  });
 }
 
 }  // namespace tracksplit

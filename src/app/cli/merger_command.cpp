@@ -2,7 +2,7 @@
 
 #include "adapters/storage/write_ahead_log.h"
 #include "app/cli/commands.h"
-#include "app/cli/node_runner.h"
+#include "app/cli/node_group.h"
 #include "base/net/event_loop.h"
 #include "roles/merger/merger.h"
 
@@ -15,6 +15,7 @@ struct MergerFlags {
   /// first.
   MergerOptions merger{.max_replica_count = 1400, .max_kbps = 2'500'000};
   uint64_t max_disk_mib = 0;
+  uint32_t loop_count = 1;
 };
 
 StoreMetrics get_store_metrics(const WriteAheadLogStatistics& statistics) {
@@ -36,8 +37,8 @@ std::string read_boot_id() {
   return boot_id;
 }
 
-void run_merger(const MergerFlags& flags) {
-  NodeRunner runner(flags.node, Role::merger);
+void run_merger(const MergerFlags& flags, const NodeFlags& node_flags) {
+  NodeRunner runner(node_flags, Role::merger);
   WriteAheadLogOptions log_options = runner.get_config().storage;
   log_options.directory = runner.get_data_directory() / "log";
   WriteAheadLog log(runner.get_loop(), log_options);
@@ -46,7 +47,7 @@ void run_merger(const MergerFlags& flags) {
   options.node = runner.get_node_options();
   options.duplicates = runner.get_config().duplicates;
   options.links = runner.get_config().links;
-  options.max_disk_bytes = flags.max_disk_mib << 20;
+  options.max_disk_bytes = (flags.max_disk_mib << 20) / flags.loop_count;
   options.get_store_metrics = [&log] { return get_store_metrics(log.get_statistics()); };
   Merger merger(runner.get_loop(), runner.get_directory(), log, options);
   runner.run(merger);
@@ -74,7 +75,11 @@ void add_merger_command(CLI::App& app) {
       ->add_option("--max-disk-mib", flags->max_disk_mib,
                    "Admission limit on the log's size, beyond that of the free space; 0 is none")
       ->check(CLI::Range(0, 1 << 30));
-  command->callback([flags] { run_merger(*flags); });
+  add_loop_count_flag(*command, flags->loop_count);
+  command->callback([flags] {
+    NodeGroup::run_nodes(flags->node, flags->loop_count,
+                         [&flags](const NodeFlags& node_flags, uint32_t) { run_merger(*flags, node_flags); });
+  });
 }
 
 }  // namespace tracksplit

@@ -9,6 +9,7 @@
 #include "app/cli/data_directory.h"
 #include "app/cli/directory_cache_files.h"
 #include "app/cli/join_diagnosis.h"
+#include "app/cli/node_group.h"
 #include "app/cli/node_security.h"
 #include "base/core/logging.h"
 #include "base/net/event_loop.h"
@@ -160,9 +161,13 @@ class NodeRunner::Impl {
   std::optional<int64_t> certificate_expiry;
 };
 
-NodeRunner::NodeRunner(const NodeFlags& flags, Role role) {
+void configure_node_logging(const NodeFlags& flags) {
   configure_logging(flags.node.name, flags.log_level,
                     flags.log_format == "json" ? LogFormat::json : LogFormat::text);
+}
+
+NodeRunner::NodeRunner(const NodeFlags& flags, Role role) {
+  if (flags.group == nullptr) configure_node_logging(flags);
   require_secure_listeners(flags);
   require_advertised_host(flags.node);
   impl_ = std::make_unique<Impl>(flags, role);
@@ -217,8 +222,13 @@ void NodeRunner::run(Service& service) {
       impl_->loop.stop();
     });
   };
-  loop.on_signal(SIGINT, [&] { loop.stop(); });
-  loop.on_signal(SIGTERM, [&] { is_draining ? loop.stop() : impl_->start_drain(); });
+  const auto handle_signal = [&](int signal_number) {
+    signal_number == SIGINT || is_draining ? loop.stop() : impl_->start_drain();
+  };
+  NodeGroup* group = impl_->flags.group;
+  for (const int signal_number : {SIGINT, SIGTERM}) {
+    if (group == nullptr) loop.on_signal(signal_number, std::bind_front(handle_signal, signal_number));
+  }
   std::optional<MetricsServer> metrics;
   if (const NodeFlags& flags = impl_->flags; !flags.metrics_listen_address.empty()) {
     metrics.emplace(loop, flags.metrics_listen_address, get_tls_files(), [&] {
@@ -234,7 +244,7 @@ void NodeRunner::run(Service& service) {
     if (impl_->directory) report_frame_times(*impl_->directory, loop);
   });
   spdlog::info("running");
-  loop.run();
+  group == nullptr ? loop.run() : group->run_loop(loop, handle_signal);
   if (impl_->is_lost) {
     throw std::runtime_error(fmt::format(
         "merger {:?} was declared lost; restart it with an empty data directory", impl_->flags.node.name));

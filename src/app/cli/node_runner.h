@@ -12,6 +12,7 @@
 namespace tracksplit {
 
 class EventLoop;
+class NodeGroup;
 
 /// The flags that every role accepts.
 struct NodeFlags {
@@ -29,7 +30,11 @@ struct NodeFlags {
   std::string metrics_listen_address;
   std::string log_level = "info";
   std::string log_format = "text";
+  /// Set if the process runs several nodes. The group then owns the logging and the signals.
+  NodeGroup* group = nullptr;
 };
+
+void configure_node_logging(const NodeFlags& flags);
 
 /// A CLI11 check. Returns why `value` is not a valid name, or an empty string.
 std::string validate_identifier(const std::string& value);
