@@ -26,8 +26,8 @@ Duration FailureDetector::measure_silence(const ManagedLink& link, Instant obser
   const Duration silence = observed_time - link.silence_start;
   if (!link.is_peer_idle_) return silence;
   if (!link.request_time_) return silence - get_idle_allowance();
-  // The peer answers at once, so it gets only half of an interval for the round trip.
-  const Duration due_delay = std::max(timing_.heartbeat_interval / 2, link.round_trip_time_);
+  // The answer has the same slack as a heartbeat that is sent early.
+  const Duration due_delay = link.round_trip_time_ + timing_.heartbeat_interval / 5;
   return std::max(silence - get_idle_allowance(),
                   observed_time - *link.request_time_ - due_delay + timing_.heartbeat_interval);
 }

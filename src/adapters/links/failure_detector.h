@@ -31,7 +31,7 @@ class FailureDetector {
   /// Follows record_arrival for each complete frame.
   void record_message(ManagedLink& link, MessageType type) const;
   Judgement judge_silence(const ManagedLink& link) const;
-  /// Call it when `link` becomes suspected or closes.
+  /// Call it when `link` becomes suspected at either end, or closes.
   void record_trouble(const ManagedLink& link) { is_probe_due_ |= !link.is_peer_idle_; }
   bool is_probe_due() const { return is_probe_due_ && runtime_.now() >= next_probe_time_; }
   void probe_idle_links(std::span<ManagedLink* const> links);

@@ -256,6 +256,7 @@ class LinkPool::Impl {
       const auto report = decode<SilenceReport>(frame.body);
       link.is_silent_to_peer_ = report.is_silent;
       link.is_suspected_by_peer_ = report.is_suspected;
+      if (report.is_suspected) record_trouble(link);
       if (report.is_suspected && handlers_.on_suspicion_change) handlers_.on_suspicion_change(link);
     } else if (frame.type == Echo::type) {
       network_.handle_echo(link, decode<Echo>(frame.body));
@@ -273,6 +274,11 @@ class LinkPool::Impl {
       ++false_alarm_count_;
       set_suspected(link, false);
     }
+  }
+
+  void record_trouble(const ManagedLink& link) {
+    detector_.record_trouble(link);
+    if (detector_.is_probe_due()) schedule_check({});
   }
 
   void set_suspected(ManagedLink& link, bool is_suspected) const {
@@ -340,10 +346,7 @@ class LinkPool::Impl {
     spdlog::debug("link closed: peer={:x} address={} reason={:?}", to_integer(link.get_peer()), link.address,
                   reason);
     const bool was_reported_up = link.is_identified && !link.peer_.is_urgent;
-    if (was_reported_up && link.is_up_) {
-      detector_.record_trouble(link);
-      schedule_check({});
-    }
+    if (was_reported_up && link.is_up_) record_trouble(link);
     if (link.is_dialed_) {
       detach_connection(link);
       const Instant observed_time = runtime_.get_observed_time();

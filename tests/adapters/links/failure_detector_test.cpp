@@ -91,9 +91,9 @@ TEST_F(IdleLinkTest, WorkRestoresTheShortTimeoutsAtBothEnds) {
 TEST_F(IdleLinkTest, SilenceOfABusyLinkRevealsASimultaneousFailure) {
   leader.host.pause();
   follower.host.pause();
-  simulation.run_for(120ms);
+  simulation.run_for(105ms);
   EXPECT_TRUE(idle_link.is_suspected());
-  simulation.run_for(180ms);
+  simulation.run_for(185ms);
   EXPECT_FALSE(idle_link.is_up());
 }
 
