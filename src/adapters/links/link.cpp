@@ -31,7 +31,7 @@ void Link::record_send(MessageType type) {
 }
 
 void Link::record_work() {
-  last_work_time_ = last_send_time_ = runtime_->now();
+  last_work_time_ = runtime_->get_observed_time();
   is_idle_ = false;
   expect_answer();
 }
@@ -45,6 +45,7 @@ void Link::flush_deferred() {
   if (deferred_.empty()) return;
   deferral_timer_->cancel();
   connection_->send_encoded(deferred_.take_all());
+  last_send_time_ = runtime_->now();
   record_work();
 }
 
