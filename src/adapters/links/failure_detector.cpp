@@ -11,7 +11,7 @@ Duration FailureDetector::send_heartbeat_if_due(ManagedLink& link) const {
   // frames a second is never silent for that long.
   if (now - link.last_send_time_ >= get_allowance() + timing_.heartbeat_interval * 4 / 5) {
     // A control link exists to detect the failure of a node that has no work.
-    const bool is_idle = runtime_.get_observed_time() - link.last_work_time_ >= timing_.get_stall_timeout() &&
+    const bool is_idle = runtime_.get_observed_time() - link.last_work_time_ >= get_idle_timeout() &&
                          link.get_peer_role() != Role::coordinator;
     if (link.get_queued_size() == 0) {
       is_idle ? link.send(IdleHeartbeat{}) : link.send(Heartbeat{});

@@ -37,6 +37,8 @@ class FailureDetector {
   void probe_idle_links(std::span<ManagedLink* const> links);
 
  private:
+  /// A stalled channel sends no work either, and needs a quick detection of the next failure.
+  Duration get_idle_timeout() const { return 2 * timing_.get_operation_timeout(); }
   /// Added to the heartbeat interval and the timeouts of an idle peer.
   Duration get_idle_allowance() const { return 2 * timing_.silence_timeout; }
   /// On the scale of a busy link, whose next message is due at the heartbeat interval.

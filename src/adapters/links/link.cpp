@@ -13,6 +13,7 @@ bool is_work_message(MessageType type) {
     case IdleHeartbeat::type:
     case Echo::type:
     case IngestClock::type:
+    case MergerLag::type:
     case ProcessorLoad::type:
       return false;
     default:

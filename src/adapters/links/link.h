@@ -14,7 +14,7 @@ bool is_work_message(MessageType type);
 enum class LinkId : uint64_t { none = 0 };
 
 /// A connection between two nodes, with identification, heartbeats and failure detection. A link that has
-/// carried no work for a second is idle, and detects a failure late unless it is used; see FailureDetector.
+/// carried no work for seconds is idle, and detects a failure late unless it is used; see FailureDetector.
 class Link {
  public:
   static constexpr Duration max_deferral_time = default_timing.get_min_jitter() / 4;

@@ -137,7 +137,8 @@ void LeaderStream::send_to_leader(const InputUnit& message) {
     end_sequence[unit.source] = unit.sequence;
     send_suspension(end_sequence, "");
   }
-  unit.source == Source::audio ? link_->send_deferred(message) : link_->send(message);
+  // Audio is usually ahead of the video. The window of a SendQueue must not be spent on waiting.
+  unit.source == Source::audio&& queue_ == nullptr ? link_->send_deferred(message) : link_->send(message);
   sent_end_[unit.source] = unit.sequence + 1;
   forwarded_end_[unit.source] = std::max(forwarded_end_[unit.source], unit.sequence + 1);
   send_times_.push_back(runtime_.now());

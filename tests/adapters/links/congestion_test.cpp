@@ -6,7 +6,7 @@
 namespace tracksplit {
 namespace {
 
-/// One node has a busy link to each of nine peers.
+/// One node has a link to each of nine peers.
 class CongestionTest : public testing::Test {
  protected:
   CongestionTest() {
@@ -39,9 +39,6 @@ class CongestionTest : public testing::Test {
   std::vector<SimulatedRuntime*> peer_hosts;
   std::deque<LinkPool> peers;
   std::vector<Link*> links;
-  PeriodicTimer work_timer{host, 500ms, [this] {
-                             for (Link* link : links) link->send(StatusReply{});
-                           }};
 };
 
 TEST_F(CongestionTest, NetworkDelayFollowsTheQueueOfTheOwnInterface) {

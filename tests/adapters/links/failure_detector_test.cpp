@@ -24,7 +24,7 @@ struct DataNode {
 /// `dialer` has a busy link to `leader` and an idle one to `follower`.
 class IdleLinkTest : public testing::Test {
  protected:
-  IdleLinkTest() { simulation.run_for(3s); }
+  IdleLinkTest() { simulation.run_for(6s); }
 
   int count_idle_link_frames(Duration duration) {
     const auto count = std::make_shared<int>();
@@ -56,7 +56,7 @@ TEST_F(IdleLinkTest, StaysIdleDuringPeriodicReports) {
 }
 
 TEST_F(IdleLinkTest, OccasionalWorkCausesNoSuspicion) {
-  for (Duration interval = 900ms; interval < 1700ms; interval += 7ms) {
+  for (Duration interval = 3900ms; interval < 4700ms; interval += 7ms) {
     idle_link.send(WatchLeader{});
     simulation.run_for(interval);
   }
@@ -81,11 +81,20 @@ TEST_F(IdleLinkTest, UnansweredWorkHasTheShortTimeouts) {
 
 TEST_F(IdleLinkTest, WorkRestoresTheShortTimeoutsAtBothEnds) {
   idle_link.send(WatchLeader{});
-  simulation.run_for(100ms);
+  simulation.run_for(3s);
   simulation.get_network().partition(dialer.host, follower.host);
   simulation.run_for(75ms);
   EXPECT_EQ(dialer.suspicion_count, 1);
   EXPECT_EQ(follower.suspicion_count, 1);
+}
+
+TEST_F(IdleLinkTest, PauseOfBothEndsDoesNotMakeALinkIdle) {
+  idle_link.send(WatchLeader{});
+  simulation.run_for(10ms);
+  for (DataNode* node : {&dialer, &follower}) node->host.pause();
+  simulation.run_for(4500ms);
+  for (DataNode* node : {&dialer, &follower}) node->host.resume();
+  EXPECT_GT(count_idle_link_frames(1s), 36);
 }
 
 TEST_F(IdleLinkTest, SilenceOfABusyLinkRevealsASimultaneousFailure) {
