@@ -37,9 +37,15 @@ void Link::record_work() {
   expect_answer();
 }
 
-void Link::schedule_deferred_flush() {
+bool Link::try_defer() {
+  const Instant now = runtime_->now();
+  deferral_pacer_.add_events(now, 1);
+  const Instant deadline = last_send_time_ + deferral_pacer_.get_interval();
+  // A write of this iteration carries the message for free.
+  if (connection_ == nullptr || now == last_send_time_ || now >= deadline) return false;
   if (deferral_timer_ == nullptr) deferral_timer_ = runtime_->create_timer([this] { flush_deferred(); });
-  deferral_timer_->start_at(last_send_time_ + max_deferral_time);
+  deferral_timer_->start_at(deadline);
+  return true;
 }
 
 void Link::flush_deferred() {

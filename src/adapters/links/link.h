@@ -2,6 +2,7 @@
 
 #include "adapters/links/peer_permissions.h"
 #include "base/core/timing.h"
+#include "base/net/batch_pacer.h"
 #include "base/net/runtime.h"
 #include "protocol/peer/link_messages.h"
 
@@ -50,14 +51,11 @@ class Link {
     connection_->send(message);
     record_send(Message::type);
   }
-  /// Like send, for a small message that is seldom awaited. On a link that was written within
-  /// max_deferral_time, it shares the packet of the next send, or waits for that time to end.
+  /// Like send, for a small message that is seldom awaited. If those are frequent, it shares the packet of
+  /// the next send, or waits until max_deferral_time after the previous one.
   template <class Message>
   void send_deferred(const Message& message) {
-    if (connection_ == nullptr || runtime_->now() >= last_send_time_ + max_deferral_time)
-      return send(message);
-    if (deferred_.empty()) schedule_deferred_flush();
-    write_frame(deferred_, message);
+    try_defer() ? write_frame(deferred_, message) : send(message);
   }
   /// Like send, but after LinkPool::enable_urgent_messages it overtakes queued payloads. The receiver gets it
   /// on an accepted link of its own, on which it cannot answer.
@@ -75,7 +73,7 @@ class Link {
  protected:
   void record_send(MessageType type);
   void record_work();
-  void schedule_deferred_flush();
+  bool try_defer();
   void flush_deferred();
   /// Starts the short timeouts if the peer is idle. They last until anything arrives from it.
   void expect_answer();
@@ -101,6 +99,7 @@ class Link {
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<Connection> urgent_connection_;
   ByteQueue deferred_;
+  BatchPacer deferral_pacer_{max_deferral_time, 2, {}};
   std::unique_ptr<Timer> deferral_timer_;
   Duration round_trip_time_{};
   JitterEstimator jitter_;

@@ -410,12 +410,11 @@ class LinkPool::Impl {
 
   /// Returns the time until the next heartbeat is due.
   Duration send_periodic_messages(ManagedLink& link) {
-    const Duration delay = detector_.send_heartbeat_if_due(link);
     if (link.is_up_ && network_.is_echo_due(link)) {
       network_.send_echo(link);
       if (link.has_urgent_messages && link.urgent_connection_ == nullptr) open_urgent_connection(link);
     }
-    return delay;
+    return detector_.send_heartbeat_if_due(link);
   }
 
   void check_attempt(ManagedLink& link, Instant observed_time) {

@@ -83,29 +83,48 @@ TEST_F(LinkPoolTest, SuspectsASilentPeerEarlyAndAnIdleOneNever) {
   EXPECT_EQ(acceptor->suspicion_count, 1);
 }
 
-TEST_F(LinkPoolTest, DeferredMessageWaitsOnlyAfterARecentSendAndKeepsItsOrder) {
+class DeferralTest : public LinkPoolTest {
+ protected:
+  /// Ends just after a write.
+  void send_deferred_messages(Duration interval) {
+    for (Duration time{}; time < 300ms; time += interval) {
+      link.send_deferred(StatusReply{});
+      simulation.run_for(interval);
+    }
+    link.send(StatusReply{});
+    simulation.run_for(1ms);
+    acceptor->take_events();
+  }
+
   Link& link = establish_link();
-  link.send(StatusReply{"first"});
-  simulation.run_for(Link::max_deferral_time);
-  link.send_deferred(StatusReply{"on a quiet link"});
+};
+
+TEST_F(DeferralTest, RareMessagesDoNotWait) {
+  send_deferred_messages(10ms);
+  link.send_deferred(StatusReply{"rare"});
+  simulation.run_for(1ms);
+  EXPECT_THAT(acceptor->take_events(), ElementsAre("rare"));
+}
+
+TEST_F(DeferralTest, FrequentMessagesWaitForTheNextSendOrTheTimeLimit) {
+  send_deferred_messages(1ms);
   link.send_deferred(StatusReply{"deferred"});
   simulation.run_for(2ms);
-  EXPECT_THAT(acceptor->take_events(), ElementsAre("first", "on a quiet link"));
+  EXPECT_THAT(acceptor->take_events(), IsEmpty());
   link.send(StatusReply{"next"});
-  link.send_deferred(StatusReply{"last"});
-  simulation.run_for(2ms);
+  simulation.run_for(1ms);
   EXPECT_THAT(acceptor->take_events(), ElementsAre("deferred", "next"));
+  link.send_deferred(StatusReply{"last"});
   simulation.run_for(Link::max_deferral_time);
   EXPECT_THAT(acceptor->take_events(), ElementsAre("last"));
 }
 
-TEST_F(LinkPoolTest, CloseLinkDeliversDeferredMessages) {
-  Link& link = establish_link();
-  link.send(StatusReply{"first"});
+TEST_F(DeferralTest, CloseLinkDeliversDeferredMessages) {
+  send_deferred_messages(1ms);
   link.send_deferred(StatusReply{"last"});
   dialer.pool.close_link(link.get_id());
   simulation.run_for(1s);
-  EXPECT_THAT(acceptor->take_events(), ElementsAre("first", "last", "closed"));
+  EXPECT_THAT(acceptor->take_events(), ElementsAre("last", "closed"));
 }
 
 TEST_F(LinkPoolTest, StopsSuspectingAPeerThatStallsRegularly) {
