@@ -77,7 +77,7 @@ void FakeMerger::handle_message(Link& link, const OpenInput& message) {
     const ErrorCode code = log.progress.is_ended ? ErrorCode::channel_ended : ErrorCode::invalid_request;
     return link.send(CloseStream{message.stream, {.code = code}});
   }
-  if (offer_ && offer_->stream == message.stream) return;
+  if (is_replaying(link, message.stream)) return;
   if (message.min_term > state_.term) {
     refused_streams_.insert({link.get_id(), message.stream.serial});
     return link.send(CloseStream{message.stream, {.code = ErrorCode::unavailable}});
@@ -100,7 +100,7 @@ void FakeMerger::handle_message(Link& link, const ReplayOffer& message) {
       (end.video <= next.video && end.audio <= next.audio)) {
     return;
   }
-  offer_ = message;
+  offers_[link.get_id()] = message;
   link.send(ReplayRequest{message.stream, message.session_id, {next, end}});
 }
 
@@ -111,7 +111,8 @@ void FakeMerger::handle_message(Link& /*link*/, const ReplayUnit& message) {
 }
 
 void FakeMerger::handle_message(Link& link, const ReplayEnd& message) {
-  if (!offer_ || offer_->stream != message.stream) return;
+  if (!is_replaying(link, message.stream)) return;
+  ReplayOffer& offer = offers_.at(link.get_id());
   FakeLog& log = state_.logs[message.stream.channel];
   PerSource<uint64_t>& next = log.progress.next_sequence;
   for (;;) {
@@ -121,13 +122,13 @@ void FakeMerger::handle_message(Link& link, const ReplayEnd& message) {
     log.units.push_back(found->second.unit);
     ++next[source];
   }
-  const PerSource<uint64_t> end = offer_->settled.end_sequence;
-  if (next != end && std::exchange(offer_->has_publisher_ring, false))
+  const PerSource<uint64_t> end = offer.settled.end_sequence;
+  if (next != end && std::exchange(offer.has_publisher_ring, false))
     return link.send(ReplayRequest{message.stream, message.session_id, {next, end}, true});
   // The publisher of a closed connection may return. Otherwise the rest is lost.
-  if (message.stream.serial == 0) return offer_.reset();
+  if (message.stream.serial == 0) return void(offers_.erase(link.get_id()));
   next = {std::max(next.video, end.video), std::max(next.audio, end.audio)};
-  offer_.reset();
+  offers_.erase(link.get_id());
   link.send(ReplayFinished{message.stream});
 }
 
@@ -158,6 +159,11 @@ void FakeMerger::handle_message(Link& link, const SuspendInput& message) {
   acknowledge_input(link, {message.stream, log->progress});
 }
 
+bool FakeMerger::is_replaying(const Link& link, const StreamKey& stream) const {
+  const auto offer = offers_.find(link.get_id());
+  return offer != offers_.end() && offer->second.stream == stream;
+}
+
 void FakeMerger::acknowledge_input(Link& link, const InputProgress& progress) {
   if (is_lagging_) {
     queue_.emplace_back(link.get_id(), progress);
@@ -176,8 +182,7 @@ void FakeMerger::handle_message(Link& link, const EndInput& message) {
 FakeLog* FakeMerger::find_log(Link& link, const StreamKey& stream) {
   FakeLog& log = state_.logs[stream.channel];
   const bool is_leader = is_leading();
-  if ((offer_ && offer_->stream == stream) || refused_streams_.contains({link.get_id(), stream.serial}))
-    return nullptr;
+  if (is_replaying(link, stream) || refused_streams_.contains({link.get_id(), stream.serial})) return nullptr;
   const PublisherSession& session = sessions_.at({link.get_id(), stream.serial});
   if (is_leader && session.id == log.session_id && session.attempt == log.attempt) return &log;
   link.send(CloseStream{stream, {.code = is_leader ? ErrorCode::replaced : ErrorCode::unavailable}});

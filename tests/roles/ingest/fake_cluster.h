@@ -100,6 +100,7 @@ class FakeMerger {
   void handle_message(Link& link, const ReplayUnit& message);
   void handle_message(Link& link, const ReplayEnd& message);
   void handle_message(Link& link, const EndInput& message);
+  bool is_replaying(const Link& link, const StreamKey& stream) const;
   void acknowledge_input(Link& link, const InputProgress& progress);
   FakeLog* find_log(Link& link, const StreamKey& stream);
 
@@ -107,8 +108,8 @@ class FakeMerger {
   NodeId id_;
   LinkPool links_;
   bool is_lagging_ = false;
-  /// The latest offer that the log lacks units of.
-  std::optional<ReplayOffer> offer_;
+  /// The latest offer of each link that the log lacks units of. A publisher that hedges has two.
+  std::map<LinkId, ReplayOffer> offers_;
   /// While lagging: the acknowledgement of each unit.
   std::deque<std::pair<LinkId, InputProgress>> queue_;
   std::vector<std::pair<LinkId, ChannelId>> watches_;
