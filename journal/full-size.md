@@ -505,6 +505,72 @@ links whose queues had caused it. In the run with replacement, the paused coordi
 The checker counted every gap after a splice, also one that a suspension had rejected, and the one example that was looked at ends at a keyframe as those do. The record cannot show that all were such gaps. A simulated run with congested links then
 did lose units, as [the one log's entry](one-log.md) describes. Their fixes, and the [planner's rules for congestion](takeover-planner.md), have not run at this size.
 
+## Fourth run: 31385f17, with the recovery rules
+
+**`peak_zone_loss`: 3,798 violations,** 3,571 of them stalls, and no skipped unit. 114 channels were suspended and one ended. There were 14 takeovers, where the third run had logged 141. The zone was cut off from 56 to 81 s.
+
+| Delay, ms | p50 / p99 / p99.9 | Longest |
+| --- | --- | --- |
+| Tracksplit, beyond the stages' work | 40 / 1,853 / 19,415 | Gap 23,280 |
+| The limit: 5 bare hops | 20 / 501 / 4,140 | 8,516 |
+| The limit: 8 bare hops | 35 / 892 / 4,173 | 7,713 |
+
+| Hop of a frame, ms | p50 / p90 / p99 | Mean in the slowest 1% | Their worst hop: with a paused machine; otherwise |
+| --- | --- | --- | --- |
+| Load generator | 0.1 / 0.6 / 5.4 | 0.5 | 0; 0 |
+| Publisher to ingest | 3.0 / 9.1 / 29.9 | 1219.6 | 0; 38 |
+| Ingest to leader | 3.3 / 11.7 / 69.8 | 359.1 | 0; 7 |
+| Leader to processor | 2.9 / 13.8 / 106.6 | 180.5 | 0; 2 |
+| Video stage, with its work | 158.7 / 164.8 / 166.7 | 171.1 | 0; 0 |
+| Processor to leader | 3.5 / 17.3 / 137.1 | -15.4 | 0; 0 |
+| Waiting for audio, with its work | 0.0 / 0.0 / 0.4 | 15.5 | 0; 0 |
+| Commit: to a follower's disk and back | 11.0 / 35.8 / 653.6 | 3300.4 | 0; 157 |
+| Leader to edge, with relays | 3.3 / 19.5 / 150.6 | 353.3 | 0; 8 |
+| Edge to viewer | 2.2 / 16.7 / 215.6 | 612.3 | 0; 24 |
+
+| From, s | Frames a second | Median over generators and 100 ms: p50 | p99 | Longest, ms | 5 bare hops: p50 / p99 / longest |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 24,587 | 16 | 26 | 309 | 8 / 60 / 285 |
+| 5 | 83,648 | 20 | 41 | 372 | 8 / 47 / 130 |
+| 10 | 142,548 | 24 | 61 | 675 | 10 / 104 / 530 |
+| 15 | 201,742 | 25 | 76 | 646 | 12 / 100 / 240 |
+| 20 | 258,573 | 27 | 87 | 566 | 13 / 124 / 371 |
+| 25 | 349,467 | 28 | 118 | 669 | 16 / 147 / 428 |
+| 30 | 358,816 | 29 | 163 | 1,151 | 16 / 200 / 809 |
+| 35 | 361,469 | 25 | 97 | 1,356 | 13 / 111 / 823 |
+| 40 | 359,462 | 26 | 142 | 793 | 14 / 159 / 499 |
+| 45 | 360,812 | 26 | 90 | 737 | 13 / 108 / 416 |
+| 50 | 359,364 | 28 | 109 | 1,405 | 14 / 87 / 261 |
+| 55 | 357,388 | 44 | 252 | 2,622 | 20 / 164 / 485 |
+| 60 | 357,001 | 49 | 239 | 4,760 | 21 / 140 / 394 |
+| 65 | 358,103 | 45 | 281 | 7,241 | 19 / 161 / 584 |
+| 70 | 358,412 | 43 | 230 | 12,388 | 18 / 98 / 354 |
+| 75 | 359,044 | 39 | 217 | 12,571 | 17 / 95 / 344 |
+| 80 | 344,179 | 49 | 265 | 24,095 | 26 / 225 / 3,995 |
+| 85 | 343,602 | 111 | 1,362 | 26,170 | 64 / 4,132 / 8,516 |
+| 90 | 359,748 | 86 | 1,556 | 28,887 | 62 / 2,908 / 6,886 |
+| 95 | 36,709 | 5,140 | 6,676 | 31,870 | 64 / 1,491 / 2,846 |
+| 100 | 1,310 | 15,565 | 17,039 | 28,320 |  |
+
+The cut itself now costs a median of 45 ms, but the return still collapses. Of the links that fell silent after it, 72% were between survivors, and six machines were in most of those. They were near their limit already:
+machine 128 had a video processor, an edge, and a merger with nine inherited leaderships. At the return, each had to send every returning follower its head at once, and 700 handovers began 3 s later.
+Followers that were only slow then made leaders resign; one channel went through 15 terms in 10 s.
+
+**`beyond_peak`: 4,870 violations.** All 6,000 channels were admitted, 1,108 were then suspended and 342 ended. The veto on busy networks never fired, although a bare hop took 15 ms.
+
+| Delay, ms | p50 / p99 / p99.9 | Longest |
+| --- | --- | --- |
+| Tracksplit, beyond the stages' work | 136 / 1,106 / 3,031 | Gap 5,520 |
+| The limit: 5 bare hops | 75 / 360 / 749 | 1,162 |
+| The limit: 8 bare hops | 132 / 552 / 1,431 | 2,557 |
+
+| Machines (half / 90% / largest) | Busy cores | Of those, in none of these processes | Waiting for the disk | Stolen cores | Longest pause, ms | TCP segments sent a second | Connections opened a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| With nodes: 200 | 2.77 / 3.22 / 3.55 | 1.91 / 2.22 / 2.40 | 0.23 / 0.41 / 0.52 | 0.37 / 1.63 / 3.07 | 0 / 29 / 192 | 124,771 / 143,039 / 170,266 | 1 / 2 / 5 |
+| Load: 56 | 2.11 / 2.48 / 2.76 | 1.46 / 1.74 / 1.93 | 0.00 / 0.00 / 0.00 | 0.19 / 0.87 / 1.43 | 0 / 39 / 122 | 66,923 / 68,998 / 72,290 | 14 / 36 / 160 |
+
+Its 56 Gbit/s are hardly more than the 51 of 2,000 channels, but the median machine sent 125,000 TCP segments a second instead of 87,000. These machines run out of packets before bytes.
+
 ## What stands in the way
 
 The network of each machine, not its cores. 5.1 Gbit/s of sources become 55 between nodes, and every hop has a p99 of 37 to 134 ms, of which a frame takes eight. The
