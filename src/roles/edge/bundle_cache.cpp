@@ -257,12 +257,13 @@ void BundleCache::append_notices(SharedFrames& frames, ViewerProtocol protocol, 
   entry.metadata.append_messages(frames, protocol, edit.removed_cue_count);
 }
 
-EncodedVideoPart BundleCache::make_video_part(BundleIndex index) const {
+EncodedVideoPart BundleCache::make_video_part(BundleIndex index, TimelineAnnouncer& timeline) const {
   const Entry& entry = get_entry(index);
   return {.index = index,
           .is_join_point = entry.is_join_point,
           .losses = entry.losses,
           .cues = entry.metadata.cues,
+          .timeline = timeline.take_update(*entry.metadata.timeline),
           .body = {entry.get_video(all_renditions)}};
 }
 

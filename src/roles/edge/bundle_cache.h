@@ -8,6 +8,7 @@
 #include "base/net/shared_frames.h"
 #include "protocol/client/client_messages.h"
 #include "protocol/peer/stream_messages.h"
+#include "protocol/peer/timeline_announcer.h"
 #include "roles/edge/bundle_metadata.h"
 #include "roles/edge/release_schedule.h"
 
@@ -126,7 +127,7 @@ class BundleCache {
   void append_notices(SharedFrames& frames, ViewerProtocol protocol, BundleIndex index,
                       const BundleEdit& edit = {}) const;
   /// Returns the video part that has filled the entry, apart from its stream, arrival and timeline.
-  EncodedVideoPart make_video_part(BundleIndex index) const;
+  EncodedVideoPart make_video_part(BundleIndex index, TimelineAnnouncer& timeline) const;
   /// Returns the timestamps of a viewer that has read the output up to `end`.
   TrackTimestamps find_last_timestamps(size_t output_index, BundleIndex end) const;
   /// Returns the last bundle in `range` at which the rendition can start. Audio alone can start at any.

@@ -36,8 +36,9 @@ void Feed::copy_shared_bundles(const Feed& replaced, const SubscribeAccepted& ac
   create_cache(start);
   frame_interval_ = replaced.frame_interval_;
   const ReleaseSchedule& schedule = source.get_schedule();
+  TimelineAnnouncer timeline;
   for (BundleIndex index = start.first_bundle; index < end; ++index) {
-    cache_->add_video(source.make_video_part(index),
+    cache_->add_video(source.make_video_part(index, timeline),
                       schedule.has_delay() ? schedule.get_arrival(index) : BundleArrival{}, runtime_.now());
     for (size_t output = 0; output < languages_.size(); ++output)
       cache_->add_audio({.index = index,

@@ -93,9 +93,8 @@ class RelayServer::Subscriber final : public FeedReader {
   }
 
   void send_video(const BundleCache& cache, BundleIndex index) {
-    EncodedVideoPart part = cache.make_video_part(index);
+    EncodedVideoPart part = cache.make_video_part(index, timeline_);
     part.stream = subscription_.stream;
-    part.timeline = timeline_.take_update(*cache.get_entry(index).metadata.timeline);
     if (cache.get_schedule().has_delay())
       part.arrival = make_sent_arrival(server_.feeds_.get_clocks(), cache.get_schedule().get_arrival(index));
     link_.send(part);

@@ -102,6 +102,23 @@ TEST(MergeProperty, PairingDoesNotDependOnArrivalOrder) {
   }
 }
 
+/// Every field, including what a pointer refers to.
+std::string encode_releases(const std::vector<Release>& releases) {
+  std::string text;
+  const auto append_field = [&](const auto& field) {
+    if constexpr (requires { field.use_count(); }) {
+      text += encode_to_bytes(*field).as_text();
+    } else {
+      text += encode_to_bytes(field).as_text();
+    }
+  };
+  for (const Release& release : releases) {
+    append_field(release.index());
+    std::visit([&](const auto& value) { boost::pfr::for_each_field(value, append_field); }, release);
+  }
+  return text;
+}
+
 TEST(MergeProperty, FramesThatAreKeptAsHistoryChangeNoBundle) {
   ChannelConfig config = Log::make_config();
   config.request.format = MediaFormat::h264_aac;
@@ -110,7 +127,7 @@ TEST(MergeProperty, FramesThatAreKeptAsHistoryChangeNoBundle) {
     Log with_history(config);
     write_log(without_history, generate_media(seed), seed);
     write_log(with_history, generate_media(seed), seed);
-    ASSERT_TRUE(encode_to_bytes(with_history.releases) == encode_to_bytes(without_history.releases))
+    ASSERT_TRUE(encode_releases(with_history.releases) == encode_releases(without_history.releases))
         << "seed=" << seed;
   }
 }
@@ -130,7 +147,7 @@ TEST(MergeProperty, ReplayFromAnyCheckpointReleasesTheSameBytes) {
         state.apply_record(log.records[to_integer(state.get_next_index()) - 1], releases);
       const auto expected =
           std::span(std::as_const(log.releases)).subspan(log.release_counts[to_integer(index) - 1]);
-      ASSERT_TRUE(encode_to_bytes(releases) == encode_to_bytes(expected))
+      ASSERT_TRUE(encode_releases(releases) == encode_releases(expected))
           << "seed=" << seed << " index=" << to_integer(index);
     }
   }

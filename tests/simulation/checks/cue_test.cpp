@@ -54,6 +54,18 @@ TEST_F(CueFaultTest, PublisherRestoresTheCuesOfALostLogAndIngest) {
   EXPECT_EQ(get_workload().count_lossy_takeovers(), 1);
 }
 
+TEST_F(CueFaultTest, ViewersThatJoinDuringATakeoverGetTheCurrentCues) {
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  SimulatedCluster::kill_node(*replicas[0]);
+  SimulatedCluster::kill_node(*replicas[1]);
+  for (size_t index = 0; index < 50; ++index) {
+    get_workload().add_live_viewer();
+    run_for(20ms);
+  }
+  expect_confirmed_cues();
+  EXPECT_EQ(get_workload().count_lossy_takeovers(), 1);
+}
+
 class CueRequestTest : public ScriptedRunTest {
  protected:
   void start_client() {
