@@ -25,7 +25,7 @@ class FaceBlurStage final : public VideoFilterStage {
           blur_ellipse(picture, region);
       }
     }
-    overlay_.draw_overlay(picture);
+    overlay_.draw_overlay(picture, timestamp);
   }
 
   const BlurPolicy policy_;

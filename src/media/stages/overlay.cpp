@@ -71,36 +71,65 @@ void blend_image(const AVFrame& image, cv::Point origin, AVFrame& picture) {
   }
 }
 
-}  // namespace
-
-Overlay::Overlay(StageParameters& parameters) : text_(parameters.take_text("overlay_text", "")) {
-  if (!text_.empty()) check_text("overlay_text", text_);
-  const std::string image_source = parameters.take_text("overlay_image", "");
-  if (!image_source.empty()) image_ = convert_to_rgb(*load_overlay_image(image_source));
+std::shared_ptr<const AVFrame> load_rgb_image(const std::string& source) {
+  return source.empty() ? nullptr : convert_to_rgb(*load_overlay_image(source));
 }
 
-void Overlay::draw_overlay(AVFrame& picture) {
-  if (describe_picture(picture) != description_) {
+}  // namespace
+
+Overlay::Overlay(StageParameters& parameters) {
+  const std::string text = parameters.take_text("overlay_text", "");
+  if (!text.empty()) check_text("overlay_text", text);
+  contents_.push_back({.text = text, .image = load_rgb_image(parameters.take_text("overlay_image", ""))});
+  add_history(parameters.take_array("overlay_history"));
+}
+
+void Overlay::add_history(const nlohmann::json& history) {
+  for (auto item = history.rbegin(); item != history.rend(); ++item) {
+    if (!item->is_object() || !item->value("until_us", nlohmann::json()).is_number_integer())
+      throw std::invalid_argument("overlay_history: each entry must have the integer until_us");
+    StageParameters entry(*item);
+    Content content = contents_.front();
+    content.end_time = SourceTime(Duration(item->at("until_us").get<int64_t>()));
+    content.text = entry.take_text("overlay_text", content.text);
+    if (!content.text.empty()) check_text("overlay_history", content.text);
+    try {
+      if (item->contains("overlay_image"))
+        content.image = load_rgb_image(entry.take_text("overlay_image", ""));
+    } catch (const std::exception&) {
+      // The file of a replaced image may have been deleted, which must not fail a later lease.
+      content.image = nullptr;
+    }
+    contents_.insert(contents_.begin(), std::move(content));
+  }
+}
+
+void Overlay::draw_overlay(AVFrame& picture, SourceTime timestamp) {
+  const Content& content =
+      *std::find_if(contents_.begin(), std::prev(contents_.end()),
+                    [&](const Content& candidate) { return timestamp < candidate.end_time; });
+  if (describe_picture(picture) != description_ || &content != drawn_content_) {
     description_ = describe_picture(picture);
-    create_layers();
+    drawn_content_ = &content;
+    create_layers(content);
   }
   for (const Layer& layer : layers_) blend_image(*layer.image, layer.origin, picture);
 }
 
-void Overlay::create_layers() {
+void Overlay::create_layers(const Content& content) {
   layers_.clear();
   const cv::Size size = description_.size;
   const int margin = std::max(std::min(size.width, size.height) / lines_per_picture, min_font_size);
-  if (!text_.empty()) {
-    const cv::Mat text =
-        render_text(text_, margin, cvRound((size.width - 2 * margin) * get_sample_width(description_)));
+  if (!content.text.empty()) {
+    const cv::Mat text = render_text(content.text, margin,
+                                     cvRound((size.width - 2 * margin) * get_sample_width(description_)));
     const auto frame = allocate_picture(AV_PIX_FMT_BGRA, text.cols, text.rows);
     text.copyTo(cv::Mat(text.size(), text.type(), frame->data[0], frame->linesize[0]));
     layers_.push_back(
         {.image = convert_image(*frame, description_), .origin = {margin, size.height - margin - text.rows}});
   }
-  if (image_ != nullptr) {
-    auto image = convert_image(*image_, description_);
+  if (content.image != nullptr) {
+    auto image = convert_image(*content.image, description_);
     const cv::Point origin(size.width - margin - image->width, margin);
     layers_.push_back({.image = std::move(image), .origin = origin});
   }

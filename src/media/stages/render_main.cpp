@@ -35,7 +35,7 @@ class RenderStage final : public VideoFilterStage {
     return true;
   }
 
-  void filter_picture(AVFrame& picture, SourceTime /*timestamp*/) override {
+  void filter_picture(AVFrame& picture, SourceTime timestamp) override {
     for (const Region& region : regions_) {
       const cv::Rect2f box = region.get_pixel_box(cv::Size(picture.width, picture.height));
       const cv::Point2f center = (box.tl() + box.br()) / 2;
@@ -46,7 +46,7 @@ class RenderStage final : public VideoFilterStage {
         blur_rectangle(picture, box);
       }
     }
-    overlay_.draw_overlay(picture);
+    overlay_.draw_overlay(picture, timestamp);
   }
 
   const bool has_annotations_;

@@ -121,7 +121,7 @@ class ActiveCoordinator {
   ClusterMonitor monitor_;
   NodeRegistry registry_;
   std::optional<ChannelLifecycle> lifecycle_;
-  ParameterChanges parameter_changes_{state_};
+  ParameterChanges parameter_changes_{state_, monitor_.get_channels()};
   ResourceService resources_{state_, monitor_, parameter_changes_,
                              std::bind_front(&ActiveCoordinator::send_stage_check, this)};
   ReplicaMover mover_;

@@ -45,6 +45,7 @@ ResourceService::ResourceService(ClusterState& state, const ClusterMonitor& moni
                                  ParameterChanges& parameter_changes, StageTrials::Sender send_check)
     : state_(state),
       monitor_(monitor),
+      parameter_changes_(parameter_changes),
       trials_(state, std::move(send_check), monitor.get_unix_time() / 1us),
       pipelines_(state, trials_, std::bind_front(&ClusterMonitor::get_unix_time, &monitor)),
       shows_(std::make_unique<ShowUpdater>(state, parameter_changes, trials_,
@@ -143,9 +144,18 @@ bool ResourceService::handle_channel_command(const AdminRequest& request, const 
               fmt::format("{:?} is a show, which starts when its publisher connects", request.name)});
     return true;
   }
+  AdminRequest command = request;
+  std::optional<SourceTime> change_time;
+  try {
+    if (request.action == AdminAction::set_parameters)
+      change_time = parameter_changes_.take_change_time(command);
+  } catch (const std::invalid_argument& error) {
+    on_reply({AdminOutcome::invalid_request, error.what()});
+    return true;
+  }
   shows_->edit_show(
       request.name, true,
-      [this, request](const Show* show) {
+      [this, request = std::move(command)](const Show* show) {
         return patch_show(*show, request.action == AdminAction::set_priority
                                      ? json{{"priority", request.priority}}
                                      : make_parameters_patch(state_, *show, request));
@@ -153,7 +163,8 @@ bool ResourceService::handle_channel_command(const AdminRequest& request, const 
       [name = request.name, on_reply](AdminReply reply) {
         if (reply.outcome == AdminOutcome::ok) reply.message = fmt::format("show {:?} is changed", name);
         on_reply(std::move(reply));
-      });
+      },
+      change_time);
   return true;
 }
 

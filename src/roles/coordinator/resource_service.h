@@ -38,6 +38,7 @@ class ResourceService {
 
   ClusterState& state_;
   const ClusterMonitor& monitor_;
+  const ParameterChanges& parameter_changes_;
   StageTrials trials_;
   PipelineCatalog pipelines_;
   std::unique_ptr<ShowUpdater> shows_;

@@ -7,19 +7,39 @@
 
 namespace tracksplit {
 
-void ParameterChanges::start_change(const AdminRequest& request, ReplyHandler on_reply) {
+std::optional<SourceTime> ParameterChanges::find_output_time(const std::string& name) const {
+  const ChannelEntry* entry = state_.get_view().find_channel_by_name(name);
+  const ChannelHealth* health = entry != nullptr ? monitor_.find_health(*entry) : nullptr;
+  const OutputActivity* output = health != nullptr ? health->get_output() : nullptr;
+  return output != nullptr && output->output_age ? std::optional(output->output_time) : std::nullopt;
+}
+
+std::optional<SourceTime> ParameterChanges::take_change_time(AdminRequest& request) const {
+  check_parameters_size({}, {.parameters = request.parameters});
+  nlohmann::json patch = parse_json_object("the parameters", request.parameters);
+  const auto change_time = take_overlay_timing(patch, find_output_time(request.name)).change_time;
+  request.parameters = patch.dump();
+  return change_time;
+}
+
+void ParameterChanges::start_change(AdminRequest request, ReplyHandler on_reply) {
+  std::optional<SourceTime> change_time;
+  try {
+    change_time = take_change_time(request);
+  } catch (const std::invalid_argument& error) {
+    return on_reply({AdminOutcome::invalid_request, error.what()});
+  }
   const auto apply_patch = [&](const StageConfig& stage) {
-    check_parameters_size({}, {.parameters = request.parameters});
     nlohmann::json parameters = parse_stage_parameters(stage);
     parameters.merge_patch(parse_json_object("the parameters", request.parameters));
     return parameters.dump();
   };
-  start_change(request.name, request.stage, apply_patch, std::move(on_reply));
+  start_change(request.name, request.stage, apply_patch, change_time, std::move(on_reply));
 }
 
 void ParameterChanges::start_change(const std::string& name, const std::string& stage,
                                     const std::function<std::string(const StageConfig&)>& get_parameters,
-                                    ReplyHandler on_reply) {
+                                    std::optional<SourceTime> change_time, ReplyHandler on_reply) {
   const ChannelEntry* entry = state_.get_view().find_channel_by_name(name);
   if (entry == nullptr || entry->state != ChannelState::live || !entry->config)
     return on_reply({AdminOutcome::not_found, fmt::format("no live channel is named {:?}", name)});
@@ -31,7 +51,9 @@ void ParameterChanges::start_change(const std::string& name, const std::string& 
   if (change.tracks.empty())
     return on_reply({AdminOutcome::not_found, fmt::format("the channel has no stage {:?}", stage)});
   try {
-    change.parameters = get_parameters(config.tracks[change.tracks.front()].stage);
+    const StageConfig& current = config.tracks[change.tracks.front()].stage;
+    change.parameters =
+        add_overlay_history(current, get_parameters(current), {change_time, find_output_time(name)});
     check_parameters_size(config, change);
   } catch (const std::invalid_argument& error) {
     return on_reply({AdminOutcome::invalid_request, error.what()});

@@ -3,7 +3,9 @@
 #include <functional>
 #include <map>
 
+#include "roles/coordinator/channels/overlay_schedule.h"
 #include "roles/coordinator/cluster_state.h"
+#include "roles/coordinator/monitoring/channel_monitor.h"
 
 namespace tracksplit {
 
@@ -16,13 +18,15 @@ class ParameterChanges {
  public:
   using ReplyHandler = std::function<void(AdminReply)>;
 
-  explicit ParameterChanges(ClusterState& state) : state_(state) {}
+  ParameterChanges(ClusterState& state, const ChannelMonitor& monitor) : state_(state), monitor_(monitor) {}
 
-  void start_change(const AdminRequest& request, ReplyHandler on_reply);
+  /// Removes `at_us` from the parameters of `request`, and returns it. Throws std::invalid_argument.
+  std::optional<SourceTime> take_change_time(AdminRequest& request) const;
+  void start_change(AdminRequest request, ReplyHandler on_reply);
   /// `get_parameters` returns all new parameters of the stage, or throws std::invalid_argument.
   void start_change(const std::string& name, const std::string& stage,
                     const std::function<std::string(const StageConfig&)>& get_parameters,
-                    ReplyHandler on_reply);
+                    std::optional<SourceTime> change_time, ReplyHandler on_reply);
   void handle_report(const ChannelReport& report);
   /// Also adopts the changes that an earlier coordinator started.
   void check_timeouts();
@@ -33,10 +37,12 @@ class ParameterChanges {
     ReplyHandler on_reply;
   };
 
+  std::optional<SourceTime> find_output_time(const std::string& name) const;
   void adopt_changes();
   void finish_change(ChannelId id, AdminOutcome outcome, std::string_view reason);
 
   ClusterState& state_;
+  const ChannelMonitor& monitor_;
   std::map<ChannelId, PendingChange> pending_changes_;
   Instant next_adoption_time_;
 };

@@ -1,6 +1,7 @@
 #include "roles/coordinator/channels/stage_parameters.h"
 
 #include "adapters/stage/media_stage_configs.h"
+#include "roles/coordinator/channels/overlay_schedule.h"
 #include "roles/coordinator/pipelines/pipeline_validation.h"
 
 namespace tracksplit {
@@ -26,7 +27,9 @@ json parse_json_object(std::string_view subject, const std::string& text) {
 }
 
 json parse_stage_parameters(const StageConfig& stage) {
-  return stage.parameters.empty() ? json::object() : json::parse(stage.parameters);
+  json parameters = stage.parameters.empty() ? json::object() : json::parse(stage.parameters);
+  parameters.erase(overlay_history_key);
+  return parameters;
 }
 
 std::vector<TrackIndex> find_stage_tracks(const ChannelConfig& config, const std::string& name) {

@@ -33,14 +33,14 @@ std::optional<StageChange> find_next_change(const ClusterState& state, const Sho
 }  // namespace
 
 void ShowUpdater::edit_show(const std::string& name, bool must_exist, EditFunction edit,
-                            ReplyHandler on_reply) {
+                            ReplyHandler on_reply, std::optional<SourceTime> change_time) {
   std::deque<Edit>& edits = updates_[name].edits;
   if (edits.size() >= max_waiting_edit_count) {
     return on_reply({AdminOutcome::capacity_exhausted,
                      fmt::format("max_waiting_edit_count={} changes of this show wait for its broadcast",
                                  max_waiting_edit_count)});
   }
-  edits.push_back({must_exist, std::move(edit), std::move(on_reply)});
+  edits.push_back({must_exist, std::move(edit), std::move(on_reply), change_time});
   advance_update(name);
 }
 
@@ -178,6 +178,7 @@ bool ShowUpdater::start_next_change(const ChannelEntry& channel, const Show& sho
   update.changed_channel = channel.id;
   parameter_changes_.start_change(
       channel.name, change->stage, [&](const StageConfig&) { return change->parameters; },
+      phase == Phase::trying_edit ? update.edits.front().change_time : std::nullopt,
       [&update](AdminReply result) { update.change_result = std::move(result); });
   return true;
 }

@@ -26,7 +26,8 @@ class ShowUpdater {
         get_unix_time_(std::move(get_unix_time)) {}
 
   /// With `must_exist`, the reply is not_found unless the show exists. It has no message if it is ok.
-  void edit_show(const std::string& name, bool must_exist, EditFunction edit, ReplyHandler on_reply);
+  void edit_show(const std::string& name, bool must_exist, EditFunction edit, ReplyHandler on_reply,
+                 std::optional<SourceTime> change_time = {});
   /// Leaders report each start and first unit, and again to each new coordinator.
   void handle_report(const ChannelReport& report);
   void check_timeouts();
@@ -36,6 +37,8 @@ class ShowUpdater {
     bool must_exist = false;
     EditFunction apply;
     ReplyHandler on_reply;
+    /// From which frame a live broadcast draws the edit's overlay; empty for at once.
+    std::optional<SourceTime> change_time;
     bool has_had_trial = false;
   };
 
