@@ -2,6 +2,7 @@ add_test(NAME player.units COMMAND node --test ${CMAKE_CURRENT_SOURCE_DIR}/strea
                                    ${CMAKE_CURRENT_SOURCE_DIR}/frame_source_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/cue_dispatcher_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/delay_controller_test.mjs
+                                   ${CMAKE_CURRENT_SOURCE_DIR}/playback_reporter_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/playback_steering_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/segment_prefetcher_test.mjs
                                    ${CMAKE_CURRENT_SOURCE_DIR}/hls_continuity_test.mjs

@@ -121,6 +121,11 @@ export class FrameSource {
     return this.#client.rendition;
   }
 
+  get delayMs() {
+    const liveTime = this.#timeline?.bundleMarks.at(-1)?.time;
+    return liveTime && 1000 * (liveTime - this.#video.currentTime) + this.#client.lagMs;
+  }
+
   get isBehind() {
     return this.#client.lagMs > MAX_LIVE_LAG_MS;
   }

@@ -29,6 +29,9 @@ export function handleFatalErrors(hls, { Events, ErrorDetails }, canResume, onFa
 
 /** Where HLS playback last stopped. It outlives the player's sources, because a new one starts behind the playlist's end. */
 export class HlsPosition {
+  /** As the latest multivariant playlist has named them. @type {string[]} */
+  delayedLanguages = [];
+
   #incarnationPath = '';
   #dateMs = 0;
 

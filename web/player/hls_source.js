@@ -62,6 +62,7 @@ export class HlsSource {
   #edges;
   #address;
   #position;
+  #playlistName;
   #replays = new HlsReplays();
   #replayGate;
   #isCheckingEdge = false;
@@ -81,6 +82,7 @@ export class HlsSource {
     this.#video = video;
     this.#settings = settings;
     this.#listener = listener;
+    this.#playlistName = this.#choosePlaylistName();
     this.#edges = edges;
     this.#address = edges.lastAddress;
     this.#replayGate = new ReplayGate(video, this.#replays);
@@ -110,6 +112,10 @@ export class HlsSource {
     return this.hls && this.hls.currentLevel >= 0 ? this.hls.levels.length - 1 - this.hls.currentLevel : undefined;
   }
 
+  get delayMs() {
+    return this.hls ? 1000 * this.hls.latency : undefined;
+  }
+
   get isBehind() {
     return !!this.hls && this.hls.latency > Math.min(this.hls.maxLatency, MAX_LIVE_LATENCY_S);
   }
@@ -120,7 +126,7 @@ export class HlsSource {
   }
 
   get #playlistUrl() {
-    return makeChannelUrl(this.#settings, 'index.m3u8', this.#address);
+    return makeChannelUrl(this.#settings, this.#playlistName, this.#address);
   }
 
   updateMarks() {
@@ -140,6 +146,7 @@ export class HlsSource {
 
   applySettings() {
     if (!this.hls) return;
+    if (this.#choosePlaylistName() !== this.#playlistName) return this.#listener.onRestart();
     const index = this.languages.findIndex(({ name }) => name === this.#settings.language);
     if (index >= 0 && index !== this.hls.audioTrack) this.hls.audioTrack = index;
     this.hls.subtitleTrack = this.#settings.showsCaptions ? this.#findCaptionIndex(this.hls) : -1;
@@ -154,6 +161,11 @@ export class HlsSource {
   destroy() {
     this.#loading.abort();
     this.#destroyHls();
+  }
+
+  /** A delayed language has playlists of its own, in which the video waits for it. */
+  #choosePlaylistName() {
+    return this.#position.delayedLanguages.includes(this.#settings.language ?? '') ? 'delayed/index.m3u8' : 'index.m3u8';
   }
 
   #destroyHls() {
@@ -186,7 +198,7 @@ export class HlsSource {
     const addresses = this.#edges.listAddresses().filter((address) => address !== this.#address);
     if (addresses.length === 0 || !this.#edges.retryBudget.takeToken()) return;
     const address = addresses[attempt % addresses.length];
-    const response = await fetch(makeChannelUrl(this.#settings, 'index.m3u8', address),
+    const response = await fetch(makeChannelUrl(this.#settings, this.#playlistName, address),
       { signal: AbortSignal.timeout(POLL_TIMEOUT_MS), cache: 'no-store' }).catch(() => null);
     if (!response?.ok || this.#loading.signal.aborted) return;
     this.#edges.recordFailure(this.#address);
@@ -210,9 +222,16 @@ export class HlsSource {
     adaptLatency(hls, HlsClass);
     /** @type {SegmentPrefetcher} */
     const prefetcher = new SegmentPrefetcher(hls, HlsClass, this.#loading.signal, this.#edges.retryBudget);
+    hls.on(Events.MANIFEST_LOADED, (_, { sessionData }) => {
+      this.#position.delayedLanguages = sessionData?.['tracksplit.delayed-languages']?.VALUE.split(',') ?? [];
+    });
     hls.on(Events.AUDIO_TRACKS_UPDATED, (_, { audioTracks }) => {
       this.languages = audioTracks.map((track) => ({ name: getOutputName(track), spokenLanguage: track.lang }));
-      this.applySettings();
+      const otherNames = this.#position.delayedLanguages.filter((name) => !this.languages.some((each) => each.name === name));
+      this.languages.push(...otherNames.map((name) => ({ name, spokenLanguage: name })));
+      // hls.js cannot be destroyed within its own event.
+      if (this.#choosePlaylistName() === this.#playlistName) this.applySettings();
+      else setTimeout(() => this.applySettings());
     });
     // hls.js applies its own default after this event. Later switches come from the video element's menu.
     hls.on(Events.SUBTITLE_TRACKS_UPDATED, () => setTimeout(() => {
@@ -228,7 +247,7 @@ export class HlsSource {
     hls.on(Events.LEVEL_LOADED, (_, { details }) => {
       this.#playlists.video = details;
       this.#hasBeenLive ||= details.live;
-      for (const range of Object.values(details.dateRanges)) {
+      for (const range of Object.values(details.dateRanges ?? {})) {
         if (range?.class === 'tracksplit.cue' && !this.cues.hasCue(range.attr['X-CUE-ID'])) this.cues.addCue(parseCueRange(range.attr));
       }
       if (!details.live) this.#pollForStream(hls.levels.map(({ uri }) => uri));

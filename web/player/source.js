@@ -16,6 +16,7 @@
  * @property {'frames' | 'hls'} [transport]
  * @property {boolean} [isProxied]
  * @property {boolean} [isAdaptive]
+ * @property {boolean} [sendsReports]
  *
  * @typedef {object} SourceListener
  * @property {() => void} onAttach The element has new media, which needs `play()`.
@@ -30,6 +31,7 @@
  * @property {string | undefined} language
  * @property {string | undefined} edgeAddress
  * @property {number | undefined} rendition
+ * @property {number | undefined} delayMs From the edge's live position to the element's.
  * @property {boolean} isBehind Whether the network has left playback far behind the live position.
  * @property {boolean} isStalled Whether the source holds the picture for lack of media, which the element does not report.
  * @property {() => Mark[]} updateMarks Returns the marks at the element's position.

@@ -6,7 +6,8 @@ import { FramePositions } from './frame_positions.js';
 import { FrameSource } from './frame_source.js';
 import { HlsPosition } from './hls_continuity.js';
 import { HlsSource } from './hls_source.js';
-import { BROADCAST_END_PROBLEMS, MediaSourceClass } from './source.js';
+import { PlaybackReporter } from './playback_reporter.js';
+import { BROADCAST_END_PROBLEMS, makeChannelUrl, MediaSourceClass } from './source.js';
 import { watchForStop } from './stop_watcher.js';
 
 /**
@@ -48,6 +49,7 @@ export class TracksplitPlayer extends EventTarget {
   /** @type {(() => void) | null} */
   #endStopWatch = null;
   #hasBroadcastEnded = false;
+  #reporter;
   #lifetime = new AbortController();
 
   /** @param {HTMLVideoElement} video @param {Partial<Settings> & {channel: string}} options */
@@ -58,6 +60,8 @@ export class TracksplitPlayer extends EventTarget {
     this.#video = video;
     this.#settings = { ...options, origin, showsCaptions, delay };
     this.#edges = new EdgeList(this.#settings);
+    this.#reporter = new PlaybackReporter(() => this.#source?.delayMs, (figures) => this.#sendReport(figures));
+    globalThis.addEventListener?.('pagehide', () => this.#reporter.sendReport(), { signal: this.#lifetime.signal });
 
     /** @param {string} type @param {() => unknown} listener */
     const addListener = (type, listener) => video.addEventListener(type, listener, { signal: this.#lifetime.signal });
@@ -78,6 +82,10 @@ export class TracksplitPlayer extends EventTarget {
     const isBehind = ['live', 'buffering'].includes(this.#playbackState) && this.#source?.isBehind;
     const isStalled = this.#playbackState === 'live' && this.#source?.isStalled;
     return this.#problem ?? (isBehind ? 'behind' : isStalled ? 'buffering' : this.#playbackState);
+  }
+
+  get statistics() {
+    return { ...this.#reporter.totals, delayMs: this.#source?.delayMs };
   }
 
   get transport() {
@@ -151,6 +159,7 @@ export class TracksplitPlayer extends EventTarget {
 
   destroy() {
     this.#lifetime.abort();
+    this.#reporter.destroy();
     // Without a source, the element may belong to another player by now.
     if (this.#source) this.#destroySource();
   }
@@ -215,7 +224,25 @@ export class TracksplitPlayer extends EventTarget {
     this.#reportChange();
   }
 
+  /** @param {Record<string, number>} figures */
+  #sendReport(figures) {
+    if (this.#settings.sendsReports === false) return;
+    const url = makeChannelUrl(this.#settings, 'report', this.edgeAddress ?? this.#edges.lastAddress);
+    for (const [name, value] of Object.entries({ ...figures, transport: this.transport })) url.searchParams.set(name, String(value));
+    // A lost report is not repeated, so that reports add no load to an outage.
+    fetch(url, { method: 'POST', keepalive: true, priority: 'low' }).catch(() => {});
+  }
+
+  /** @returns {import('./playback_reporter.js').Phase} */
+  #getPhase() {
+    const isInterrupted = this.#problem && !['reconnecting', 'full'].includes(this.#problem);
+    if (isInterrupted || this.#playbackState === 'paused' || this.#lifetime.signal.aborted) return 'idle';
+    if (this.#playbackState === 'connecting') return 'starting';
+    return this.#playbackState === 'buffering' || this.#source?.isStalled ? 'frozen' : 'playing';
+  }
+
   #reportChange() {
+    this.#reporter.setPhase(this.#getPhase());
     if (this.#source?.languages.length) this.languages = this.#source.languages;
     this.dispatchEvent(new Event('change'));
   }

@@ -265,6 +265,13 @@ std::string format_channel_detail(const json& channel) {
                                                          {"PUBLISHER", "publisher_address"},
                                                          {"INGEST", "ingest"}});
   }
+  if (channel.contains("frozen_ratio") || channel.value("hls_viewer_count", 0) > 0) {
+    text += '\n' + format_table(json::array({channel}), {{"HLS VIEWERS", "hls_viewer_count"},
+                                                         {"STARTUP MS", "startup_ms"},
+                                                         {"PLAYER DELAY MS", "player_delay_ms"},
+                                                         {"FREEZES PER HOUR", "freezes_per_hour"},
+                                                         {"FROZEN %", "frozen_ratio", 100}});
+  }
   const auto append_table = [&](const char* key, const std::vector<Column>& columns) {
     if (const json rows = channel.value(key, json()); !rows.empty())
       text += '\n' + format_table(rows, columns);

@@ -29,6 +29,20 @@ prometheus::MetricFamily make_family(const std::string& key, double value, Metri
   return {name, "The status field " + key + ".", type, {{.counter = {value}, .gauge = {value}}}};
 }
 
+void add_channel_families(std::vector<prometheus::MetricFamily>& families, const StatusDocument& status) {
+  std::map<std::string, prometheus::MetricFamily> by_key;
+  for (const auto& [channel, gauges] : status.channel_gauges) {
+    for (const auto& [key, value] : gauges.items()) {
+      prometheus::MetricFamily family = make_family("channel_" + key, value.get<double>(), MetricType::Gauge);
+      family.metric.front().label = {
+          {"node", status.name}, {"role", get_role_name(status.role)}, {"channel", channel}};
+      const auto [item, is_new] = by_key.try_emplace(key, family);
+      if (!is_new) item->second.metric.push_back(std::move(family.metric.front()));
+    }
+  }
+  for (auto& [key, family] : by_key) families.push_back(std::move(family));
+}
+
 }  // namespace
 
 std::string format_metrics(const StatusDocument& status) {
@@ -49,6 +63,7 @@ std::string format_metrics(const StatusDocument& status) {
   }
   for (prometheus::MetricFamily& family : families)
     family.metric.front().label = {{"node", status.name}, {"role", get_role_name(status.role)}};
+  add_channel_families(families, status);
   return prometheus::TextSerializer().Serialize(families);
 }
 

@@ -63,6 +63,7 @@ void run_edge(const EdgeFlags& flags) {
                             .transport = options.http_transport}});
     options.http_address = http->get_address();
     options.on_access_change = std::bind_front(&HlsServer::set_access_rules, &*http);
+    options.take_playbacks = std::bind_front(&HlsServer::take_playbacks, &*http);
     options.on_edges_change = std::bind_front(&HlsServer::set_other_edges, &*http);
   }
   runner.run(edge.emplace(loop, runner.get_directory(), options));

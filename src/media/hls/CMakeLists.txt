@@ -1,4 +1,4 @@
-add_component(hls tracksplit_cmaf tracksplit_http tracksplit_scte35 tracksplit_security)
+add_component(hls tracksplit_cmaf tracksplit_http tracksplit_scte35 tracksplit_security tracksplit_thumbnail)
 
 set(player_directory ${PROJECT_SOURCE_DIR}/web/player)
 include(${player_directory}/fetch_hls_js.cmake)

@@ -52,20 +52,6 @@ HttpResponse make_media_response(const NamedRendition& named, const HlsResource&
   return make_cacheable_response(resource, content_type, is_unique_url ? media_max_age : 1s, std::move(body));
 }
 
-HttpResponse convert_error(const Error& error) {
-  switch (error.code) {
-    case ErrorCode::unknown_channel:
-      return make_text_response(404, error.message);
-    case ErrorCode::channel_ended:
-      return make_text_response(410, error.message);
-    case ErrorCode::invalid_request:
-    case ErrorCode::malformed_message:
-      return make_text_response(415, error.message);
-    default:
-      return make_text_response(503, error.message);
-  }
-}
-
 std::optional<HttpResponse> get_multivariant_playlist(const HlsStream& stream, const HlsResource& resource) {
   for (const NamedRendition& named : stream.get_renditions()) {
     // A lower video that has appeared during the show is listed from its first segment on.
@@ -76,7 +62,8 @@ std::optional<HttpResponse> get_multivariant_playlist(const HlsStream& stream, c
   const std::string text =
       write_multivariant_playlist(std::to_string(to_integer(stream.get_incarnation())) + '/',
                                   stream.get_source_language(), stream.get_renditions());
-  return make_playlist_response(Bytes::copy_from(text), resource);
+  return make_playlist_response(Bytes::copy_from(add_delayed_languages(text, stream.get_delayed_languages())),
+                                resource);
 }
 
 std::optional<HttpResponse> get_media_playlist(const HlsStream& stream, const NamedRendition& named,
@@ -121,6 +108,10 @@ std::optional<HttpResponse> get_media_file(const HlsStream& stream, const NamedR
   if (resource.extension != (resource.type == Type::header ? "mp4" : named.get_extension())) {
     return make_text_response(404, "no such file");
   }
+  const auto record_video = [&](Duration duration) {
+    if (named.kind == NamedRendition::Kind::video && resource.on_video_served)
+      resource.on_video_served(duration);
+  };
   for (auto segment = rendition.get_segments().rbegin(); segment != rendition.get_segments().rend();
        ++segment) {
     if (resource.type == Type::header && segment->header_id == number) {
@@ -129,11 +120,14 @@ std::optional<HttpResponse> get_media_file(const HlsStream& stream, const NamedR
     if (resource.type == Type::segment && segment->id == number && segment->is_complete) {
       std::vector<Bytes> body;
       for (const Rendition::Part& part : segment->parts) body.push_back(part.content.data);
+      record_video(segment->get_duration());
       return make_media_response(named, resource, std::move(body));
     }
     if (resource.type != Type::part) continue;
     const auto part = std::ranges::find(segment->parts, number, &Rendition::Part::id);
-    if (part != segment->parts.end()) return make_media_response(named, resource, {part->content.data});
+    if (part == segment->parts.end()) continue;
+    record_video(part->span.end - part->span.start);
+    return make_media_response(named, resource, {part->content.data});
   }
   // The file may be hinted, or listed by an edge that is ahead of this one.
   const uint64_t last_number = rendition.get_segments().back().number;
@@ -157,7 +151,7 @@ std::optional<HttpResponse> read_resource(const HlsStream& stream, const HlsReso
         resource.type != Type::media_playlist)
       return make_text_response(410, stopped_channel_message);
   }
-  if (stream.get_error()) return convert_error(*stream.get_error());
+  if (stream.get_error()) return make_error_response(*stream.get_error());
   if (stream.get_incarnation() == ChannelId::none) return std::nullopt;
   if (resource.type == Type::multivariant_playlist) return get_multivariant_playlist(stream, resource);
 
@@ -176,9 +170,10 @@ std::optional<HttpResponse> read_resource(const HlsStream& stream, const HlsReso
 
 std::optional<HlsResource> HlsResource::parse_request(const HttpRequest& request) {
   std::vector<std::string> path = request.path;
-  const bool is_undelayed = path.size() > 3 && path[2] == "undelayed";
-  if (is_undelayed) path.erase(path.begin() + 2);
-  const OutputSelection selection = is_undelayed ? OutputSelection::undelayed : OutputSelection::all;
+  const bool is_delayed = path.size() > 3 && path[2] == "delayed";
+  // "undelayed" is a synonym of the default.
+  if (is_delayed || (path.size() > 3 && path[2] == "undelayed")) path.erase(path.begin() + 2);
+  const OutputSelection selection = is_delayed ? OutputSelection::all : OutputSelection::undelayed;
   if (path.size() == 3 && path[2] == "index.m3u8") return HlsResource{.selection = selection};
   if (path.size() != 5 || parse_number(path[2]).value_or(0) == 0) return std::nullopt;
   HlsResource resource{.type = Type::media_playlist,
@@ -214,6 +209,24 @@ HttpResponse make_text_response(unsigned status, const std::string& message) {
       make_response("text/plain; charset=utf-8", "no-store", {Bytes::copy_from(message + "\n")});
   response.status = status;
   return response;
+}
+
+HttpResponse make_error_response(const Error& error) {
+  switch (error.code) {
+    case ErrorCode::unknown_channel:
+      return make_text_response(404, error.message);
+    case ErrorCode::channel_ended:
+      return make_text_response(410, error.message);
+    case ErrorCode::invalid_request:
+    case ErrorCode::malformed_message:
+      return make_text_response(415, error.message);
+    default:
+      return make_text_response(503, error.message);
+  }
+}
+
+HttpResponse make_thumbnail_response(const HlsResource& resource, Bytes image) {
+  return make_cacheable_response(resource, "image/jpeg", 1s, {std::move(image)});
 }
 
 std::optional<HttpResponse> get_hls_response(const HlsStream& stream, const HlsResource& resource) {

@@ -25,6 +25,8 @@ struct HlsResource {
   std::optional<uint64_t> part_index;
   /// Returns the session token for the URIs in a playlist. Null unless the URL has the request's credential.
   std::function<std::string(ChannelId incarnation)> make_session_token;
+  /// Optional. Gets the duration of the video in the response.
+  std::function<void(Duration)> on_video_served;
   /// The request needed a token.
   bool is_protected = false;
   /// The token is a CDN's, which checks its viewers itself, and so may share the response among them.
@@ -35,6 +37,10 @@ struct HlsResource {
 
 /// An uncacheable plain-text response.
 HttpResponse make_text_response(unsigned status, const std::string& message);
+/// The response that reports `error` of a channel.
+HttpResponse make_error_response(const Error& error);
+/// `resource` tells who may cache it.
+HttpResponse make_thumbnail_response(const HlsResource& resource, Bytes image);
 /// Returns nothing if the resource does not exist yet and the request should wait.
 std::optional<HttpResponse> get_hls_response(const HlsStream& stream, const HlsResource& resource);
 

@@ -25,18 +25,20 @@ struct HlsServer::Impl {
         handlers(std::move(viewer_handlers)),
         options(add_error_headers(std::move(server_options))),
         catalog(
-            packaging_loop, [this] { return connect_to_edge(); }, options.max_stream_count,
+            packaging_loop, [this] { return connect_to_edge(packaging_loop); }, options.max_stream_count,
             std::bind_front(&Impl::notify_workers, this)),
         listener(accept_loop, accept_loop.get_poller(), options.listen_address,
                  std::bind_front(&Impl::assign_connection, this)) {
     load_cmaf_muxer();
     listener.set_transport_options(options.http.transport);
     for (size_t index = 0; index < options.thread_count; ++index) {
-      workers.push_back(std::make_unique<HttpWorker>(index, options, catalog,
+      workers.push_back(std::make_unique<HttpWorker>(index, options, catalog, playbacks,
+                                                     std::bind_front(&Impl::post_thumbnail_request, this),
                                                      std::bind_front(&Impl::pass_browser_to_edge, this)));
       threads.emplace_back(workers.back()->get_loop(), "http");
     }
     threads.emplace_back(packaging_loop, "hls-packaging");
+    threads.emplace_back(thumbnail_loop, "thumbnails");
     threads.emplace_back(accept_loop, "http-accept");
   }
 
@@ -57,15 +59,20 @@ struct HlsServer::Impl {
     });
   }
 
-  /// On the packaging thread.
-  std::unique_ptr<Connection> connect_to_edge() {
+  /// On a worker's thread.
+  void post_thumbnail_request(const std::string& channel, const ThumbnailCache::Handler& on_result) {
+    thumbnail_loop.post([this, channel, on_result] { thumbnails.get_thumbnail(channel, on_result); });
+  }
+
+  /// On the thread of `loop`.
+  std::unique_ptr<Connection> connect_to_edge(EventLoop& loop) {
     std::array<int, 2> sockets{};
     check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, sockets.data()),
                       "socketpair");
     edge_loop.post([this, shared = std::make_shared<UniqueDescriptor>(sockets[0])] {
       handlers.on_internal_viewer(edge_loop.adopt_socket({std::move(*shared)}));
     });
-    return packaging_loop.adopt_socket({UniqueDescriptor(sockets[1])});
+    return loop.adopt_socket({UniqueDescriptor(sockets[1])});
   }
 
   /// On the packaging thread.
@@ -81,6 +88,9 @@ struct HlsServer::Impl {
   StreamCatalog catalog;
   PeriodicTimer retention_timer{edge_loop, retention_check_interval,
                                 [this] { catalog.mark_expired_entries(handlers.is_retained); }};
+  EventLoop thumbnail_loop{LoopThread::get_loop_options()};
+  ThumbnailCache thumbnails{thumbnail_loop, [this] { return connect_to_edge(thumbnail_loop); }};
+  PlaybackMeter playbacks;
   std::vector<std::unique_ptr<HttpWorker>> workers;
   size_t accepted_count = 0;
   EventLoop accept_loop{LoopThread::get_loop_options()};
@@ -99,6 +109,8 @@ void HlsServer::set_access_rules(AccessRules rules) { impl_->catalog.set_access_
 void HlsServer::set_other_edges(std::vector<std::string> http_addresses) {
   impl_->catalog.set_other_edges(std::move(http_addresses));
 }
+
+std::vector<PlaybackActivity> HlsServer::take_playbacks() { return impl_->playbacks.take_activities(); }
 
 std::string HlsServer::get_address() const { return impl_->listener.get_address(); }
 

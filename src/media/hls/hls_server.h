@@ -2,6 +2,7 @@
 
 #include "media/hls/hls_options.h"
 #include "protocol/client/client_messages.h"
+#include "protocol/peer/activity_messages.h"
 #include "protocol/peer/packager_messages.h"
 
 namespace tracksplit {
@@ -30,6 +31,8 @@ class HlsServer {
 
   void set_access_rules(AccessRules rules);
   void set_other_edges(std::vector<std::string> http_addresses);
+  /// Returns what has been served and reported since the previous call.
+  std::vector<PlaybackActivity> take_playbacks();
   std::string get_address() const;
 
  private:

@@ -23,13 +23,21 @@ bool has_marks(const NamedRendition& named) {
   return std::ranges::any_of(named.rendition.get_segments(), &Rendition::Segment::has_marks);
 }
 
-/// Keeps the outputs with the shortest delay.
-void remove_delayed_outputs(FeedDescription& description) {
-  const std::vector<Duration> delays = std::exchange(description.output_delays, {});
-  for (size_t index = delays.size(); index-- > 0;) {
-    if (delays[index] == std::ranges::min(delays)) continue;
-    std::erase(description.source_caption_outputs, description.languages.at(index));
-    description.languages.erase(description.languages.begin() + static_cast<ptrdiff_t>(index));
+/// Returns the outputs that have more than the shortest delay.
+std::vector<std::string> list_delayed_languages(const FeedDescription& description) {
+  const std::vector<Duration>& delays = description.output_delays;
+  std::vector<std::string> languages;
+  for (size_t index = 0; index < delays.size(); ++index) {
+    if (delays[index] != std::ranges::min(delays)) languages.push_back(description.languages.at(index));
+  }
+  return languages;
+}
+
+void remove_outputs(FeedDescription& description, const std::vector<std::string>& languages) {
+  description.output_delays.clear();
+  for (const std::string& language : languages) {
+    std::erase(description.source_caption_outputs, language);
+    std::erase(description.languages, language);
   }
 }
 
@@ -127,7 +135,8 @@ void HlsStream::handle_probe_message(const WatchAccepted& accepted) {
 
 void HlsStream::handle_probe_message(const FeedDescription& description) {
   description_ = description;
-  if (selection_ == OutputSelection::undelayed) remove_delayed_outputs(description_);
+  delayed_languages_ = list_delayed_languages(description);
+  if (selection_ == OutputSelection::undelayed) remove_outputs(description_, delayed_languages_);
   cluster_tag_ = std::to_string(static_cast<uint32_t>(description.cluster_id));
 }
 
@@ -138,7 +147,8 @@ void HlsStream::handle_probe_message(const Bundle& bundle) {
   live_index_ = std::max(description_.released_end - 1, description_.first_bundle);
   const MediaSpan span = get_media_span(bundle).value_or(MediaSpan{});
   // The description has the position of the most delayed output.
-  if (selection_ == OutputSelection::undelayed) live_index_ = std::max(live_index_, bundle.index);
+  if (selection_ == OutputSelection::undelayed && !delayed_languages_.empty())
+    live_index_ = std::max(live_index_, bundle.index);
   const bool is_paused = bundle.video.frames.empty() || is_held_picture(bundle.video);
   const Duration duration = backfill_duration + (is_paused ? max_picture_hold : 0s);
   const BundleIndex backfill_count =
@@ -163,6 +173,7 @@ void HlsStream::start_outputs() {
   aligner_ = OutputAligner(description_.output_delays);
   add_video_rendition({make_video_packager(load_cmaf_muxer()), first_index_, description_.first_bundle});
   output_renditions_.assign(description_.languages.size(), {});
+  cue_receivers_.assign(description_.languages.size(), {});
   for (size_t index = 0; index < description_.languages.size(); ++index) {
     for (NamedRendition& named : make_output_renditions(description_, index, first_index_)) {
       output_renditions_[index].push_back(renditions_.size());
@@ -192,8 +203,15 @@ bool HlsStream::is_end_of_output(const Frame& frame) const {
 }
 
 void HlsStream::handle_output_frame(size_t output_index, const Frame& frame) {
+  CueReceiver& cues = cue_receivers_[output_index];
   if (frame.type == Bundle::type) {
-    add_bundle(output_index, decode<Bundle>(frame.body));
+    auto bundle = decode<Bundle>(frame.body);
+    cues.complete_bundle(bundle);
+    add_bundle(output_index, bundle);
+  } else if (frame.type == BundleCues::type) {
+    cues.handle_message(decode<BundleCues>(frame.body));
+  } else if (frame.type == TimelineUpdate::type) {
+    cues.handle_message(decode<TimelineUpdate>(frame.body));
   } else if (is_end_of_output(frame)) {
     is_truncated_ |= frame.type == WatchAccepted::type;
     finish_output(output_index);

@@ -4,6 +4,7 @@
 #include <shared_mutex>
 
 #include "base/net/runtime.h"
+#include "client/cue_receiver.h"
 #include "media/hls/output_aligner.h"
 #include "media/hls/playlist.h"
 #include "protocol/peer/packager_messages.h"
@@ -40,6 +41,8 @@ class HlsStream {
   /// Part of the URLs of media, because every new cluster has the same incarnations again.
   const std::string& get_cluster_tag() const { return cluster_tag_; }
   const std::string& get_source_language() const { return description_.source_language; }
+  /// Those that OutputSelection::undelayed omits.
+  const std::vector<std::string>& get_delayed_languages() const { return delayed_languages_; }
   /// Empty unless an operator has stopped the channel.
   std::optional<Duration> get_time_since_stop() const { return time_since_stop_; }
   const std::vector<NamedRendition>& get_renditions() const { return renditions_; }
@@ -91,6 +94,7 @@ class HlsStream {
   ChannelId probed_incarnation_ = ChannelId::none;
   ChannelId incarnation_ = ChannelId::none;
   FeedDescription description_;
+  std::vector<std::string> delayed_languages_;
   OutputAligner aligner_;
   std::string cluster_tag_;
   /// The latest bundle when the stream started.
@@ -111,6 +115,8 @@ class HlsStream {
   std::vector<size_t> video_renditions_;
   /// For each output, the indices of its audio and its captions in `renditions_`.
   std::vector<std::vector<size_t>> output_renditions_;
+  /// By output.
+  std::vector<CueReceiver> cue_receivers_;
   std::optional<Error> error_;
   std::optional<Duration> time_since_stop_;
 };

@@ -30,10 +30,12 @@ Duration get_wait_timeout(const HttpRequest& request) {
 }  // namespace
 
 HttpWorker::HttpWorker(size_t index, const HlsOptions& options, StreamCatalog& catalog,
-                       BrowserHandler on_browser)
+                       PlaybackMeter& playbacks, ThumbnailSource get_thumbnail, BrowserHandler on_browser)
     : thread_bit_(uint64_t{1} << index),
       options_(options),
       catalog_(catalog),
+      playbacks_(playbacks),
+      get_thumbnail_(std::move(get_thumbnail)),
       on_browser_(std::move(on_browser)),
       loop_(LoopThread::get_loop_options()),
       http_(loop_, std::bind_front(&HttpWorker::handle_request, this), options.http),
@@ -58,7 +60,10 @@ void HttpWorker::handle_request(HttpServer::RequestId id, const HttpRequest& req
 }
 
 std::optional<HttpResponse> HttpWorker::route_request(HttpServer::RequestId id, const HttpRequest& request) {
-  if (request.method != "GET") {
+  const std::string_view leaf =
+      request.path.size() == 3 && request.path[0] == "live" ? request.path[2] : std::string_view();
+  const bool is_report = request.method == "POST" && leaf == "report";
+  if (request.method != "GET" && !is_report) {
     HttpResponse response = make_text_response(request.method == "OPTIONS" ? 200 : 405, "use GET or HEAD");
     response.headers.emplace_back("Allow", "GET, HEAD, OPTIONS");
     response.headers.emplace_back("Access-Control-Allow-Headers", "*, Authorization");
@@ -69,16 +74,19 @@ std::optional<HttpResponse> HttpWorker::route_request(HttpServer::RequestId id, 
   }
   if (request.path.size() < 3 || request.path[0] != "live") return make_text_response(404, "no such file");
   const std::string& channel_name = request.path[1];
-  if (request.path.size() == 3 && request.path[2] == "stream") return open_web_socket(id, request);
-  const bool is_access_query = request.path.size() == 3 && request.path[2] == "access";
-  const bool is_edge_query = request.path.size() == 3 && request.path[2] == "edges";
-  std::optional<HlsResource> resource =
-      is_access_query || is_edge_query ? HlsResource{} : HlsResource::parse_request(request);
+  if (leaf == "stream") return open_web_socket(id, request);
+  const bool is_access_query = leaf == "access";
+  const bool is_edge_query = leaf == "edges";
+  const bool is_thumbnail = leaf == "thumbnail.jpg";
+  std::optional<HlsResource> resource = is_access_query || is_edge_query || is_report || is_thumbnail
+                                            ? HlsResource{}
+                                            : HlsResource::parse_request(request);
   if (!resource) return make_text_response(400, "not the URL of an HLS playlist or media file");
   if (catalog_.get_access_rules() == nullptr)
     return make_text_response(503, "this edge has not received the stops and revocations yet");
   if (const auto refusal = authorize_request(id, request, *resource))
     return make_text_response(403, *refusal);
+  if (is_report) return playbacks_.add_report(channel_name, request.query);
   if (is_edge_query)
     return make_text_response(200, fmt::to_string(fmt::join(catalog_.get_other_edges(), "\n")));
   const auto rules = catalog_.get_access_rules();
@@ -87,7 +95,25 @@ std::optional<HttpResponse> HttpWorker::route_request(HttpServer::RequestId id, 
   if (resource->is_stopped && (resource->is_protected || resource->incarnation == ChannelId::none))
     return make_text_response(is_access_query ? 403 : 410, stopped_channel_message);
   if (is_access_query) return make_text_response(200, "allowed");
+  if (is_thumbnail) {
+    request_thumbnail(id, channel_name, *resource);
+    return std::nullopt;
+  }
+  if (resource->type == HlsResource::Type::part || resource->type == HlsResource::Type::segment)
+    resource->on_video_served = std::bind_front(&PlaybackMeter::add_served_video, &playbacks_, channel_name);
   return read_or_wait(id, channel_name, std::move(*resource), get_wait_timeout(request));
+}
+
+void HttpWorker::request_thumbnail(HttpServer::RequestId id, const std::string& channel_name,
+                                   const HlsResource& resource) {
+  get_thumbnail_(channel_name, [this, id, resource](const ThumbnailCache::Result& result) {
+    const auto* error = std::get_if<Error>(&result);
+    loop_.post([this, id,
+                response = error != nullptr ? make_error_response(*error)
+                                            : make_thumbnail_response(resource, std::get<Bytes>(result))] {
+      http_.send_response(id, response);
+    });
+  });
 }
 
 std::optional<std::string> HttpWorker::authorize_request(HttpServer::RequestId id, const HttpRequest& request,

@@ -4,8 +4,10 @@
 
 #include "media/hls/hls_options.h"
 #include "media/hls/hls_resource.h"
+#include "media/hls/playback_meter.h"
 #include "media/hls/stream_catalog.h"
 #include "media/hls/token_cache.h"
+#include "media/thumbnail/thumbnail_cache.h"
 
 namespace tracksplit {
 
@@ -16,7 +18,11 @@ class HttpWorker {
   using BrowserHandler =
       std::function<void(AcceptedSocket, Bytes response, WatchRequest, std::optional<Error> refusal)>;
 
-  HttpWorker(size_t index, const HlsOptions& options, StreamCatalog& catalog, BrowserHandler on_browser);
+  /// Runs `on_result` once, on any thread.
+  using ThumbnailSource = std::function<void(const std::string& channel, ThumbnailCache::Handler on_result)>;
+
+  HttpWorker(size_t index, const HlsOptions& options, StreamCatalog& catalog, PlaybackMeter& playbacks,
+             ThumbnailSource get_thumbnail, BrowserHandler on_browser);
 
   EventLoop& get_loop() { return loop_; }
   /// Any thread may call these two.
@@ -40,6 +46,8 @@ class HttpWorker {
   std::optional<HttpResponse> open_web_socket(HttpServer::RequestId id, const HttpRequest& request);
   std::optional<HttpResponse> read_or_wait(HttpServer::RequestId id, const std::string& channel_name,
                                            HlsResource resource, Duration timeout);
+  void request_thumbnail(HttpServer::RequestId id, const std::string& channel_name,
+                         const HlsResource& resource);
   /// Returns the refusal, or records in `resource` how the request was authorized.
   std::optional<std::string> authorize_request(HttpServer::RequestId id, const HttpRequest& request,
                                                HlsResource& resource);
@@ -49,6 +57,8 @@ class HttpWorker {
   const uint64_t thread_bit_;
   const HlsOptions& options_;
   StreamCatalog& catalog_;
+  PlaybackMeter& playbacks_;
+  const ThumbnailSource get_thumbnail_;
   const BrowserHandler on_browser_;
   TokenCache tokens_;
   TokenCache session_tokens_;

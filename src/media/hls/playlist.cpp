@@ -154,6 +154,16 @@ std::string write_multivariant_playlist(std::string_view uri_prefix, const std::
   return text;
 }
 
+std::string add_delayed_languages(std::string playlist, const std::vector<std::string>& languages) {
+  if (languages.empty()) return playlist;
+  std::string names;
+  for (const std::string& language : languages)
+    names += (names.empty() ? "" : ",") + encode_url_component(language);
+  return playlist.insert(
+      playlist.find("#EXT-X-MEDIA"),
+      "#EXT-X-SESSION-DATA:DATA-ID=\"tracksplit.delayed-languages\",VALUE=\"" + names + "\"\n");
+}
+
 std::string write_date_ranges(std::span<const NamedRendition> renditions) {
   // A range stays while any playlist has a segment for it.
   Duration start_time = Duration::max();

@@ -23,6 +23,8 @@ struct NamedRendition {
 /// precedes the names of the renditions.
 std::string write_multivariant_playlist(std::string_view uri_prefix, const std::string& source_language,
                                         const std::vector<NamedRendition>& renditions);
+/// Names the languages that only delayed/index.m3u8 has, in a multivariant `playlist`.
+std::string add_delayed_languages(std::string playlist, const std::vector<std::string>& languages);
 /// Returns the EXT-X-DATERANGE tags of the cues, and those that mark the parts of all `renditions`.
 std::string write_date_ranges(std::span<const NamedRendition> renditions);
 /// `named` must have a segment. `media_query` follows the names of segments and parts; that of a header is a

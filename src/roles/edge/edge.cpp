@@ -191,6 +191,7 @@ class Edge::Impl {
 
   ReportActivity measure_activity() const {
     ReportActivity report;
+    if (options_.take_playbacks) report.playbacks = options_.take_playbacks();
     for (const auto& [id, channel] : directory_.get_channels()) {
       const Feed* feed = channel.state == ChannelState::ended ? feeds_.find_live_feed(id) : nullptr;
       if (feed != nullptr && feed->is_ended()) report.ended_audiences.push_back({id, feed->count_viewers()});

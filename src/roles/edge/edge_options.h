@@ -3,6 +3,7 @@
 #include "adapters/directory/service.h"
 #include "adapters/links/link_pool.h"
 #include "protocol/client/client_messages.h"
+#include "protocol/peer/activity_messages.h"
 #include "protocol/peer/packager_messages.h"
 
 namespace tracksplit {
@@ -34,6 +35,8 @@ struct EdgeOptions {
   std::function<void(AccessRules)> on_access_change;
   /// Optional. Receives the HTTP addresses of some other edges after each change of a node.
   std::function<void(std::vector<std::string>)> on_edges_change;
+  /// Optional. Returns what the HTTP port has learned of its viewers since the previous call.
+  std::function<std::vector<PlaybackActivity>()> take_playbacks;
   LinkOptions links;
   /// Optional; called on the event loop. Without it, only max_viewer_count and the loop's lag limit the
   /// viewers.

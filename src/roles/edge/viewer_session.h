@@ -17,6 +17,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   /// For a browser, whose request is in its URL.
   void handle_request(WatchRequest request);
   void handle_feed_change() override;
+  /// The edge's own readers, such as the HLS packager, are no audience.
+  uint32_t get_viewer_count() const override { return writer_.is_internal() ? 0 : 1; }
   void handle_group_exit(BundleIndex next_bundle, Instant last_send_time) override;
   bool can_share_writes() override { return writer_.can_share_writes(); }
   /// Sends `error` after the queued output and finishes later. Does nothing if the session is closing.

@@ -10,3 +10,10 @@ foreach(name cache cdn silent_edge full_edge browser page_frames page_hls fallba
   set_tests_properties(hls.playback.${name} PROPERTIES LABELS cluster PROCESSORS 4 TIMEOUT 600
                        ENVIRONMENT_MODIFICATION PYTHONPATH=set:${PROJECT_SOURCE_DIR}/tools/player_bench)
 endforeach()
+
+foreach(name cues_of_the_api id3 overlay thumbnail operator)
+  add_test(NAME hls.http_port.${name}
+           COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/http_port_test.py $<TARGET_FILE:tracksplit> -k test_${name})
+  set_tests_properties(hls.http_port.${name} PROPERTIES LABELS cluster PROCESSORS 4 TIMEOUT 300
+                       ENVIRONMENT_MODIFICATION PYTHONPATH=set:${PROJECT_SOURCE_DIR}/tools/player_bench)
+endforeach()

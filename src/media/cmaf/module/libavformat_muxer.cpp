@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "media/cmaf/cmaf_muxer.h"
+#include "media/cmaf/module/ffmpeg_support.h"
 
 extern "C" {
 #include <libavcodec/avcodec.h>
@@ -15,16 +16,6 @@ namespace tracksplit {
 namespace {
 
 constexpr int aac_frame_size = 1024;
-
-void check_result(int result, const char* operation) {
-  if (result >= 0) return;
-  std::array<char, AV_ERROR_MAX_STRING_SIZE> reason{};
-  av_strerror(result, reason.data(), reason.size());
-  throw std::runtime_error(std::string(operation) + " failed: " + reason.data());
-}
-
-template <class Object, void (*Free)(Object**)>
-using Owner = std::unique_ptr<Object, decltype([](Object* object) { Free(&object); })>;
 
 std::pair<int, int> parse_picture_size(std::span<const uint8_t> keyframe) {
   const std::unique_ptr<AVCodecParserContext, decltype(&av_parser_close)> parser(

@@ -58,6 +58,10 @@ void ChannelMonitor::add_report(NodeId node, const ReportActivity& report, Insta
   }
   for (const EndedAudience& audience : report.ended_audiences)
     viewer_reports_[{audience.channel, node}] = {audience.viewer_count, now};
+  for (const PlaybackActivity& playback : report.playbacks) {
+    if (const ChannelEntry* channel = state_.get_view().find_channel_by_name(playback.channel))
+      playbacks_.add_activity(channel->id, playback, now);
+  }
   for (const PublisherActivity& publisher : report.publishers) {
     if (const auto item = healths_.find(publisher.channel); item != healths_.end()) {
       item->second.add_report(publisher, node, now);
@@ -98,6 +102,7 @@ float ChannelMonitor::compute_late_share() const {
 }
 
 void ChannelMonitor::check_channels(Instant now) {
+  playbacks_.advance_time(now);
   const DirectoryView& view = state_.get_view();
   // Each check takes the next range of ids.
   const ChannelId first_id = next_checked_id_;
@@ -228,6 +233,11 @@ std::vector<ChannelProblem> ChannelMonitor::list_problems(const ChannelEntry& ch
 }
 
 std::optional<uint32_t> ChannelMonitor::get_viewer_count(const ChannelEntry& channel) const {
+  const std::optional<uint32_t> count = count_connected_viewers(channel);
+  return count ? std::optional(*count + playbacks_.estimate_hls_viewers(channel.id)) : std::nullopt;
+}
+
+std::optional<uint32_t> ChannelMonitor::count_connected_viewers(const ChannelEntry& channel) const {
   if (const ChannelHealth* health = find_health(channel)) return health->get_viewer_count();
   std::optional<uint32_t> viewer_count;
   for (auto item = viewer_reports_.lower_bound({channel.id, NodeId::none});

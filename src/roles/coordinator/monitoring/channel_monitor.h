@@ -3,6 +3,7 @@
 #include "adapters/etcd/metadata_store.h"
 #include "roles/coordinator/cluster_state.h"
 #include "roles/coordinator/monitoring/channel_health.h"
+#include "roles/coordinator/monitoring/playback_statistics.h"
 
 namespace tracksplit {
 
@@ -29,6 +30,7 @@ class ChannelMonitor {
   std::vector<ChannelProblem> list_problems(const ChannelEntry& channel) const;
   /// Also of an ended channel, which has viewers until its delayed output is sent. Empty without a report.
   std::optional<uint32_t> get_viewer_count(const ChannelEntry& channel) const;
+  const PlaybackStatistics& get_playbacks() const { return playbacks_; }
   /// See AdminAction::locate_publisher.
   AdminReply locate_publisher(const std::string& name) const;
   /// The name of its worst problem, or else "healthy", "unknown", "stopped", "playing_out" or the name of its
@@ -52,6 +54,8 @@ class ChannelMonitor {
 
   /// Returns null unless the channel is live.
   ChannelHealth* find_or_add_health(const ChannelEntry* channel, Instant now);
+  /// Without those of HLS.
+  std::optional<uint32_t> count_connected_viewers(const ChannelEntry& channel) const;
   ReplicaHealth assess_replicas(const ChannelEntry& channel) const;
   void announce_changes(const ChannelEntry& channel, const ChannelHealth& health, Instant now);
 
@@ -60,6 +64,7 @@ class ChannelMonitor {
   std::map<ChannelId, ChannelHealth> healths_;
   /// The recent reports of ended channels, by edge.
   std::map<std::pair<ChannelId, NodeId>, ViewerReport> viewer_reports_;
+  PlaybackStatistics playbacks_;
   std::map<ChannelId, Incident> incidents_;
   std::set<ChannelId> changed_incidents_;
   ChannelId next_checked_id_ = ChannelId::none;

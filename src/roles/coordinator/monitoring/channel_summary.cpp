@@ -72,6 +72,15 @@ NodeId find_current_leader(const ClusterState& state, const ChannelEntry& channe
   return has_quorum && is_connected ? leader : NodeId::none;
 }
 
+json describe_audience(const ChannelMonitor& monitor, const ChannelEntry& channel) {
+  json figures = monitor.get_playbacks().describe_playback(channel.id);
+  if (const auto viewer_count = monitor.get_viewer_count(channel)) {
+    figures["viewer_count"] = *viewer_count;
+    figures["hls_viewer_count"] = monitor.get_playbacks().estimate_hls_viewers(channel.id);
+  }
+  return figures;
+}
+
 json describe_channel(const ClusterState& state, const ChannelMonitor& monitor, const ChannelEntry& channel) {
   const ChannelHealth* health = monitor.find_health(channel);
   // Initializer lists would copy every member, for thousands of channels, on the event loop.
@@ -90,8 +99,7 @@ json describe_channel(const ClusterState& state, const ChannelMonitor& monitor, 
   description["generation"] = get_generation_number(channel.get_generation_term());
   if (!channel.shed_reason.empty())
     description["diagnosis"].push_back("the cluster has ended it: " + channel.shed_reason);
-  if (const auto viewer_count = monitor.get_viewer_count(channel))
-    description["viewer_count"] = *viewer_count;
+  description.update(describe_audience(monitor, channel));
   if (!channel.config) return description;
   for (const OutputConfig& output : channel.config->outputs)
     description["languages"].push_back(output.language);
@@ -132,6 +140,21 @@ void add_channel_gauges(StatusDocument& status, const ClusterState& state, const
   status.item_count = state_counts.at(to_integer(ChannelState::live));
 }
 
+/// Only for the most-watched channels, which bounds the number of time series.
+void add_audience_metrics(StatusDocument& status, const ClusterState& state, const ChannelMonitor& monitor) {
+  constexpr size_t max_channel_count = 100;
+  std::multimap<uint32_t, const ChannelEntry*> channels;
+  for (const auto& [id, channel] : state.get_view().get_channels()) {
+    const uint32_t count =
+        channel.state == ChannelState::live ? monitor.get_viewer_count(channel).value_or(0) : 0;
+    if (count > (channels.size() < max_channel_count ? 0 : channels.begin()->first))
+      channels.emplace(count, &channel);
+    if (channels.size() > max_channel_count) channels.erase(channels.begin());
+  }
+  for (const auto& [count, channel] : channels)
+    status.channel_gauges[channel->name] = describe_audience(monitor, *channel);
+}
+
 void add_name_lists(json& details, const ClusterState& state, const ChannelMonitor& monitor) {
   json& by_condition = details["channels_by_condition"] = json::object();
   json& by_problem = details["channels_by_problem"];
@@ -154,7 +177,8 @@ void add_name_lists(json& details, const ClusterState& state, const ChannelMonit
 void add_channel_summary(StatusDocument& status, const ClusterState& state, const ChannelMonitor& monitor,
                          const std::string& selector) {
   add_channel_gauges(status, state, monitor);
-  if (selector.empty()) return;
+  status.counters.update(monitor.get_playbacks().get_counters());
+  if (selector.empty()) return add_audience_metrics(status, state, monitor);
   json& descriptions = status.details["channels"] = json::array();
   if (selector == "!") return add_name_lists(status.details, state, monitor);
   const std::set<std::string> names = absl::StrSplit(selector, ',');
