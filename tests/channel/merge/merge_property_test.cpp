@@ -103,7 +103,7 @@ TEST(MergeProperty, PairingDoesNotDependOnArrivalOrder) {
 }
 
 /// Every field, including what a pointer refers to.
-std::string encode_releases(const std::vector<Release>& releases) {
+std::string encode_releases(std::span<const Release> releases) {
   std::string text;
   const auto append_field = [&](const auto& field) {
     if constexpr (requires { field.use_count(); }) {

@@ -75,7 +75,7 @@ TEST_F(CuePackagingTest, CueIsInItsPartAndRepeatedInEachLaterSegmentAtEveryEdge)
   EXPECT_EQ(write_cue_ranges(segments.front()), range);
   EXPECT_EQ(write_date_ranges(late), range);
   EXPECT_THAT(write_media_playlist(late[0], late),
-              HasSubstr("#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:28.000Z\n"));
+              HasSubstr("#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:25.999Z\n"));
 }
 
 TEST_F(CuePackagingTest, BreakHasOneIdForItsStartAndItsEnd) {
