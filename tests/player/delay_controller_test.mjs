@@ -21,6 +21,8 @@ const repeatedOutages = [[3, 0.6], [8, 0.6]];
 for (const [name, stream] of Object.entries({
   'the backlog at the start': { duration: 3, outages: [[0, 2]] },
   'a single outage': { duration: 20, outages: [[10, 1.5]] },
+  'a single failover': { duration: 100, outages: [[10, 0.3], [11, 0.4]] },
+  'failovers long ago': { duration: 700, outages: [[10, 0.4], [90, 0.4]] },
   'outages long ago': { duration: 200, outages: repeatedOutages },
   'timestamps that step forward': { duration: 20, timestampStep: [10, 2] },
   'timestamps that step back': { duration: 20, timestampStep: [10, -2] },
@@ -54,6 +56,15 @@ test('the buffer covers repeated outages at each setting', () => {
     const { buffer } = simulateStream({ delay, duration: 20, outages: repeatedOutages });
     assert.ok(buffer > 0.7 && buffer < 1.5, `buffer=${buffer}`);
   }
+});
+
+test('the buffer follows the time of repeated failovers, except at the lowest setting', () => {
+  const getBuffer = (delay, gap) => simulateStream({ delay, duration: 400, outages: [[10.01, 0.5], [200.01, gap]] }).buffer;
+  for (const gap of [0.25, 0.4]) {
+    const freeze = gap + STALL_LEVELS_S.default - getBuffer('default', gap);
+    assert.ok(freeze > 0.05 && freeze < 0.15, `freeze=${freeze}`);
+  }
+  assert.equal(getBuffer('lowest', 0.4).toFixed(2), '0.15');
 });
 
 test('the rate corrects an error in either direction, and a seek a large one', () => {

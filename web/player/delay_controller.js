@@ -13,6 +13,9 @@ const STALL_LEVEL_STEP_S = 0.03;
 const MIN_BUFFERS_S = { smooth: 0.35, default: 0.18, lowest: 0 };
 // Above the stall level. Bundles end at audio packets, so their lateness varies by this much on any network.
 const MIN_RESERVE_S = 0.05;
+// A rise of the lateness within this range is taken for a failover. Once two have happened within the window, the buffer
+// leaves only a short freeze of the next one.
+const FAILOVER = { minGap: 0.15, maxGap: 0.5, duration: 3, window: 600, toleratedFreeze: 0.1 };
 const MAX_BUFFER_S = 4;
 const INTERVAL_S = 1;
 const INTERVAL_COUNT = 30;
@@ -39,6 +42,9 @@ export class DelayController {
   #retransmissionTime = 0;
   /** The range of the lateness in each recent interval. @type {{start: number, min: number, max: number}[]} */
   #intervals = [];
+  /** @type {{time: number, gap: number}[]} */
+  #failovers = [];
+  #lastLateness = Infinity;
   #direction = 0;
   #smoothedError = 0;
   #correctionTime = -Infinity;
@@ -65,6 +71,8 @@ export class DelayController {
    */
   addArrival(now, mediaTime) {
     const lateness = now - mediaTime;
+    this.#recordFailover(now, lateness - this.#lastLateness);
+    this.#lastLateness = lateness;
     const isBacklog = this.#intervals.every(({ min }) => lateness < min - BACKLOG_STEP_S);
     if (isBacklog) this.#intervals = [];
     const last = this.#intervals.at(-1);
@@ -89,7 +97,8 @@ export class DelayController {
     while (backlogs[firstIndex] > LARGE_BACKLOG_S) --firstIndex;
     while (backlogs[lastIndex] > (peaks[lastIndex + 1] < peaks[lastIndex] ? MIN_RESERVE_S : LARGE_BACKLOG_S)) ++lastIndex;
     const jitter = Math.max(0, ...peaks.filter((_, index) => index < firstIndex || index > lastIndex));
-    const reserve = Math.max(MIN_RESERVE_S + JITTER_FACTOR * Math.max(jitter - MIN_RESERVE_S, 0), this.#retransmissionTime);
+    const reserve = Math.max(MIN_RESERVE_S + JITTER_FACTOR * Math.max(jitter - MIN_RESERVE_S, 0), this.#retransmissionTime,
+      this.#getFailoverReserve());
     return now - baseline - Math.max(Math.min(this.stallLevel + reserve, MAX_BUFFER_S), MIN_BUFFERS_S[this.#delay]);
   }
 
@@ -108,5 +117,19 @@ export class DelayController {
     if (Math.abs(this.#smoothedError) > MAX_ERROR_S) this.#direction = Math.sign(this.#smoothedError);
     else if (Math.sign(this.#smoothedError) !== this.#direction) this.#direction = 0;
     return { rate: 1 + RATE_STEP * this.#direction };
+  }
+
+  /** @param {number} now @param {number} gap By which this bundle is later than the previous one. */
+  #recordFailover(now, gap) {
+    if (now - this.#failovers[0]?.time > FAILOVER.window) this.#failovers.shift();
+    if (gap < FAILOVER.minGap || gap > FAILOVER.maxGap || this.#delay === 'lowest') return;
+    const last = this.#failovers.at(-1);
+    if (last && now - last.time < FAILOVER.duration) last.gap = Math.max(last.gap, gap);
+    else this.#failovers.push({ time: now, gap });
+  }
+
+  #getFailoverReserve() {
+    const gaps = this.#failovers.map(({ gap }) => gap).sort((first, second) => second - first);
+    return (gaps[1] ?? 0) - FAILOVER.toleratedFreeze;
   }
 }
