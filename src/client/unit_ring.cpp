@@ -76,17 +76,17 @@ void UnitRing::drop_first_unit(Source source) {
   entries_[source].pop_front();
 }
 
-uint64_t UnitRing::find_replay_start(SourceTime timestamp, size_t max_byte_count) const {
-  std::optional<uint64_t> start;
+std::optional<SourceTime> UnitRing::find_deferral_end(SourceTime timestamp, size_t max_byte_count) const {
+  std::optional<SourceTime> start;
   size_t byte_count = 0;
   for (const Entry& entry : entries_.video | std::views::reverse) {
     const Unit& frame = entry.stamped.unit;
     if (frame.timestamp > timestamp) continue;
     byte_count += frame.payload.size();
-    if (start && byte_count > max_byte_count) return *start;
-    if (frame.has_flag(unit_flags::keyframe)) start = frame.sequence;
+    if (start && byte_count > max_byte_count) return start;
+    if (frame.has_flag(unit_flags::keyframe)) start = frame.timestamp;
   }
-  return 0;
+  return std::nullopt;
 }
 
 std::vector<StampedUnit> UnitRing::list_units(const PublishReplayRequest& range) const {

@@ -22,10 +22,10 @@ class UnitRing {
   /// In the order of their acknowledgements, without the session's offset. A unit that is missing, but
   /// neither rejected nor expired, was settled on another ingest's connection.
   std::vector<StampedUnit> list_units(const PublishReplayRequest& range) const;
-  /// Returns the sequence of the last keyframe up to `timestamp`, or of an earlier one if the frames from
-  /// that one up to `timestamp` have at most `max_byte_count`. Returns zero if no held frame precedes that
+  /// Returns the timestamp of the last keyframe up to `timestamp`, or of an earlier one if the frames from
+  /// that one up to `timestamp` have at most `max_byte_count`. Returns nothing if no held frame precedes that
   /// keyframe.
-  uint64_t find_replay_start(SourceTime timestamp, size_t max_byte_count) const;
+  std::optional<SourceTime> find_deferral_end(SourceTime timestamp, size_t max_byte_count) const;
   const PublishReplayEnd& get_summary() const { return summary_; }
   size_t get_payload_byte_count() const { return payload_byte_count_; }
 

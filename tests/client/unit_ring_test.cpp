@@ -98,12 +98,12 @@ TEST_F(UnitRingTest, UnitsOfAnotherIngestLeaveAHole) {
   EXPECT_EQ(ring.get_summary().expired_end, PerSource<uint64_t>{});
 }
 
-TEST_F(UnitRingTest, ReplayStartsAtTheEarliestKeyframeWithinTheBudget) {
+TEST_F(UnitRingTest, DeferralEndsAtTheEarliestKeyframeWithinTheBudget) {
   add_units(0, 50);
-  EXPECT_EQ(ring.find_replay_start(SourceTime(4500ms), 0), 40);
-  EXPECT_EQ(ring.find_replay_start(SourceTime(4500ms), 26 * payload.size()), 20);
-  EXPECT_EQ(ring.find_replay_start(SourceTime(4500ms), 46 * payload.size()), 0);
-  EXPECT_EQ(ring.find_replay_start(SourceTime(3900ms), 0), 20);
+  EXPECT_EQ(ring.find_deferral_end(SourceTime(4500ms), 0), SourceTime(4s));
+  EXPECT_EQ(ring.find_deferral_end(SourceTime(4500ms), 26 * payload.size()), SourceTime(2s));
+  EXPECT_EQ(ring.find_deferral_end(SourceTime(4500ms), 46 * payload.size()), std::nullopt);
+  EXPECT_EQ(ring.find_deferral_end(SourceTime(3900ms), 0), SourceTime(2s));
 }
 
 TEST_F(UnitRingTest, SizeIsBounded) {

@@ -13,6 +13,7 @@
 #include "protocol/peer/lease_messages.h"
 #include "protocol/peer/link_messages.h"
 #include "protocol/peer/reachability_messages.h"
+#include "protocol/peer/reference_messages.h"
 #include "protocol/peer/replay_messages.h"
 #include "protocol/peer/replication_messages.h"
 #include "protocol/peer/stage_check_messages.h"
@@ -74,7 +75,7 @@ constexpr auto all_message_checks = message_checks<
     CheckStage, CheckStageReply, ReportActivity, RepeatActivity, ReportUnreachable, EventQuery, EventPage,
     WatchNames, WatchConfirmed, FetchName, NameEntries, ViewBuckets, MergerChannels, BundleCues,
     TimelineUpdate, PublishCue, PublishCueOutcome, PublishKeptCue, SubmitCue, InputCue, InputCueOutcome,
-    ReplayCues, LogEntry>;
+    ReplayCues, PayloadRequest, PayloadReply, VideoReferences, LogEntry>;
 
 /// Returns the frames of `stream`, encoded again, and the text of the error that ended it.
 std::string split_stream(const Bytes& stream, size_t read_size) {

@@ -34,6 +34,7 @@ bool may_send(Role role, MessageType type) {
     case ReplayEnd::type:
     case InputCue::type:
     case ReplayCues::type:
+    case PayloadReply::type:
       return role == Role::ingest;
     case Subscribe::type:
       return role == Role::edge;

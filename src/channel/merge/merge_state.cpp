@@ -22,6 +22,13 @@ ChannelSnapshot create_initial_snapshot(const ChannelConfig& config) {
 
 }  // namespace
 
+void DeferredFrames::apply_record(LogIndex index, const FramePayloadsRecord& record) {
+  if (first_index == LogIndex{}) first_index = index;
+  last_index = index;
+  restored_end = record.end_timestamp;
+  is_pending = !record.is_last;
+}
+
 void TakeoverHistory::apply_record(const GenerationRecord& record) {
   is_last_lossless = record.is_lossless;
   if (record.is_lossless) return;
@@ -97,6 +104,8 @@ void MergeState::apply_record(const Record& record, std::vector<Release>& releas
     std::visit(
         [&]<class Type>(const Type& value) {
           if constexpr (requires { takeovers_.apply_record(value); }) takeovers_.apply_record(value);
+          if constexpr (std::is_same_v<Type, FramePayloadsRecord>)
+            takeovers_.deferred_frames.apply_record(index, value);
           if constexpr (std::is_same_v<Type, LossRecord>) outputs_.add_losses(value.ranges);
           if constexpr (std::is_same_v<Type, CueRecord>) cues_.add_cue(value.cue);
           if constexpr (std::is_same_v<Type, UnitRecord>) cues_.add_unit(value, input_);

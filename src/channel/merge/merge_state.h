@@ -17,6 +17,20 @@ struct TrackLease {
   CandidateRecord inherited_candidate;
 };
 
+/// See PayloadDeferralRecord.
+struct DeferredFrames {
+  Term term{};
+  SourceTime end_timestamp = SourceTime::min();
+  /// The log has the payloads before this time.
+  SourceTime restored_end = SourceTime::min();
+  /// Of the first and the last FramePayloadsRecord, or zero.
+  LogIndex first_index{};
+  LogIndex last_index{};
+  bool is_pending = false;
+
+  void apply_record(LogIndex index, const FramePayloadsRecord& record);
+};
+
 /// What the log says about its takeovers.
 struct TakeoverHistory {
   static constexpr size_t base_field_count = 3;
@@ -25,7 +39,11 @@ struct TakeoverHistory {
   /// Of the latest LossRecords, the oldest first.
   std::vector<LostRange> losses;
   bool is_last_lossless = false;
+  DeferredFrames deferred_frames;
 
+  void apply_record(const PayloadDeferralRecord& record) {
+    deferred_frames = {.term = record.term, .end_timestamp = record.end_timestamp, .is_pending = true};
+  }
   void apply_record(const GenerationRecord& record);
   void apply_record(const LossRecord& record);
 };

@@ -10,12 +10,6 @@ namespace {
 /// Primes an audio decoder, filter and encoder, so that a new lease continues the signal.
 constexpr uint64_t audio_warm_up_count = 4;
 
-/// A stage's result may depend on the pictures of this much earlier video. It covers the 600 ms for which
-/// face blur follows a lost face, and the interval of its scans.
-constexpr Duration get_video_history_duration(MediaFormat format) {
-  return format == MediaFormat::h264_aac ? 750ms : 0ms;
-}
-
 /// Returns `first` if no later frame up to `position` is a keyframe.
 Position find_keyframe(const SlidingWindow<LoggedUnit, Position>& frames, Position first, Position position) {
   while (position > first &&

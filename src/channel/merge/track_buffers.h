@@ -8,6 +8,12 @@
 
 namespace tracksplit {
 
+/// A stage's result may depend on the pictures of this much earlier video. It covers the 600 ms for which
+/// face blur follows a lost face, and the interval of its scans.
+constexpr Duration get_video_history_duration(MediaFormat format) {
+  return format == MediaFormat::h264_aac ? 750ms : 0ms;
+}
+
 /// What a chain of analysers has decided for one frame.
 struct Analysis {
   /// Of the first analyser that gave no result.

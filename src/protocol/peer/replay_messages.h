@@ -5,6 +5,7 @@
 
 #include "protocol/client/replay_messages.h"
 #include "protocol/peer/stream_messages.h"
+#include "protocol/stored/log_records.h"
 
 namespace tracksplit {
 
@@ -34,9 +35,8 @@ struct ReplayRequest {
   PublishReplayRequest range;
   /// Otherwise the ingest answers from its own ring.
   bool is_for_publisher = false;
-  /// Set if the log has no unit: viewers have received the frames before this time, which includes the
-  /// session's offset. The ingest may treat those as expired.
-  std::optional<SourceTime> delivered_time;
+  /// Lets the ingest defer the payloads of the frames before a keyframe, which is not after `end_timestamp`.
+  std::optional<PayloadDeferralRecord> deferral;
 };
 
 struct ReplayUnit {
@@ -45,6 +45,8 @@ struct ReplayUnit {
   uint64_t session_id = 0;
   /// Without the session's offset.
   StampedUnit stamped;
+  /// Set if the payload is deferred: the keyframe's timestamp, with the session's offset.
+  std::optional<SourceTime> deferral_end;
 };
 
 struct ReplayEnd {
@@ -52,6 +54,24 @@ struct ReplayEnd {
   StreamKey stream;
   uint64_t session_id = 0;
   PublishReplayEnd summary;
+};
+
+/// Asks for the next payloads that were deferred in `term`. An ingest that lacks them does not answer.
+struct PayloadRequest {
+  static constexpr MessageType type = 387;
+  StreamKey stream;
+  uint64_t session_id = 0;
+  Term term{};
+  SourceTime first_timestamp;
+};
+
+struct PayloadReply {
+  static constexpr MessageType type = 388;
+  StreamKey stream;
+  /// That of the request.
+  SourceTime first_timestamp;
+  std::vector<FramePayload> frames;
+  bool is_last = false;
 };
 
 /// The leader has ignored the stream and its units during a replay. The ingest opens it again at once.

@@ -212,6 +212,29 @@ struct CueRecord {
   Cue cue;
 };
 
+/// Precedes the first unit of a log without a survivor. Live viewers have the frames before `end_timestamp`,
+/// so those may be logged without payloads, which follow in FramePayloadsRecords. They all fall back.
+struct PayloadDeferralRecord {
+  /// Of the leader for which an ingest has set the payloads aside.
+  Term term{};
+  /// That of a keyframe.
+  SourceTime end_timestamp;
+};
+
+struct FramePayload {
+  SourceTime timestamp;
+  Bytes payload;
+};
+
+/// The next deferred payloads.
+struct FramePayloadsRecord {
+  std::vector<FramePayload> frames;
+  /// No frame before it lacks its payload any more.
+  SourceTime end_timestamp;
+  /// The remaining ones, if any, are lost.
+  bool is_last = false;
+};
+
 /// The order of alternatives is part of the stored format: add new ones at the end. A record of a later
 /// release is stored and replicated, and has no effect.
 using Record =
@@ -219,7 +242,7 @@ using Record =
                  UnitRecord, RejectionRecord, GapRecord, GrantRecord, DecisionRecord, EndRecord,
                  BarrierRecord, UnknownAlternative, CandidateRecord, SuspensionRecord, PauseRecord,
                  RetainedFrameRecord, VideoRestartRecord, ArrivalRecord, GenerationRecord, LossRecord,
-                 TimelineConfirmationRecord, CueRecord>;
+                 TimelineConfirmationRecord, CueRecord, PayloadDeferralRecord, FramePayloadsRecord>;
 
 struct LogEntry {
   Term term{};

@@ -86,6 +86,7 @@ void Feed::handle_message(const SubscribeAccepted& accepted) {
     timestamp_guard_ = TimestampGuard(*cache_, languages_.size());
     return handle_message(OutputSuspension{});
   }
+  if (includes_references_) range_->first = accepted.first_bundle;
   create_cache(accepted);
   notify_all_readers();
 }

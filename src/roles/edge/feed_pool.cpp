@@ -122,9 +122,10 @@ bool FeedPool::handle_frame(Link& link, const Frame& frame) {
       handle_close(*route, message.error);
     } else {
       if constexpr (std::is_same_v<Message, SubscribeAccepted>) {
+        // A leader of an earlier generation is withdrawn again at once.
+        if (route->is_tracking_leader) leaders_.confirm_leader(message.stream.channel);
         if (!accept_generation(*route, message)) return;
         route->relay_accept_deadline.reset();
-        if (route->is_tracking_leader) leaders_.confirm_leader(message.stream.channel);
       }
       if constexpr (std::is_same_v<Message, EncodedVideoPart>) {
         std::optional<BundleArrival> arrival;

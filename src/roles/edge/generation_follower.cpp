@@ -77,7 +77,8 @@ ReadResult search_splice_start(ViewerPosition& position) {
       (!is_empty && position.get_encoder().get_splice()->starts_within(cache, output_index))) {
     position.end_search(first_index);
   } else {
-    const BundleIndex step = (position.get_sent_cursor().next_bundle - first_index) / 2 + 1;
+    // A log without a survivor numbers its bundles anew, so the viewer's own index can be far beyond its end.
+    const BundleIndex step = position.measure_search_distance(first_index) / 2 + 1;
     position.set_next_bundle(first_index - std::min(step, first_index - margin_start));
   }
   return ReadAgain{};

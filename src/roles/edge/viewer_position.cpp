@@ -38,9 +38,15 @@ void ViewerPosition::start_generation(ChannelId generation, BundleRange margin,
   generation_ = generation;
   next_bundle_ = left_cursor_.next_bundle;
   margin_ = margin;
+  search_start_.reset();
   request_.last_timestamps = last_timestamps;
   get_encoder().start_splice(Splice(last_timestamps));
   attach_to_feed(*feed_);
+}
+
+BundleIndex ViewerPosition::measure_search_distance(BundleIndex index) {
+  if (!search_start_) search_start_ = std::min(left_cursor_.next_bundle, feed_->get_cache()->get_video_end());
+  return *search_start_ - std::min(index, *search_start_);
 }
 
 void ViewerPosition::end_search(BundleIndex index) {

@@ -39,6 +39,8 @@ class ViewerPosition {
   /// Leaves the stream, to be spliced to `generation` after `last_timestamps`. The search starts at the next
   /// bundle's index. The first new unit is not before `margin`, and probably after it.
   void start_generation(ChannelId generation, BundleRange margin, const TrackTimestamps& last_timestamps);
+  /// Returns how far the search has come back, from its first bundle in the log to `index`.
+  BundleIndex measure_search_distance(BundleIndex index);
   /// Seeks from `index`, or from the margin if that is later.
   void end_search(BundleIndex index);
   /// For a viewer whose bundle is unavailable: returns true if the splice can start at another one.
@@ -105,8 +107,9 @@ class ViewerPosition {
   size_t output_index_ = 0;
   /// The feed's bundles from here to the next one have been sent.
   BundleIndex first_sent_bundle_ = 0;
-  /// These two are valid while searching or seeking.
+  /// These three are valid while searching or seeking.
   Cursor left_cursor_;
+  std::optional<BundleIndex> search_start_;
   BundleRange margin_;
   ChannelId channel_ = ChannelId::none;
   ChannelId generation_ = ChannelId::none;

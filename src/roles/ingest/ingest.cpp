@@ -156,6 +156,8 @@ class Ingest::Impl {
       if (frame.type == SubmitCue::type) submit_cue(link, decode<SubmitCue>(frame.body));
       return;
     }
+    if (frame.type == PayloadRequest::type)
+      return context_.histories.handle_message(link, decode<PayloadRequest>(frame.body));
     const bool is_handled =
         dispatch_frame<InputProgress, InputOccupied, ReplayRequest, ReplayFinished, LogBehind, CloseStream,
                        InputCueOutcome>(frame, [&]<class Message>(const Message& message) {

@@ -23,7 +23,12 @@ void SessionHistories::handle_leader(ChannelId channel, Link& link) const {
 void SessionHistories::handle_message(Link& link, const ReplayRequest& request) const {
   const auto item = sessions_.find({request.stream.channel, request.session_id});
   if (item == sessions_.end()) return link.send(ReplayEnd{request.stream, request.session_id});
-  item->second.history->send_replay(link, request);
+  item->second.history->send_replay(link, request, environment_.runtime.now());
+}
+
+void SessionHistories::handle_message(Link& link, const PayloadRequest& request) const {
+  if (const auto item = sessions_.find({request.stream.channel, request.session_id}); item != sessions_.end())
+    item->second.history->get_deferred_payloads().send_payloads(link, request, environment_.runtime.now());
 }
 
 void SessionHistories::handle_log_behind(ChannelId channel) {

@@ -20,6 +20,7 @@ class SessionHistories {
   void handle_leader(ChannelId channel, Link& link) const;
   /// Answers from the ring.
   void handle_message(Link& link, const ReplayRequest& request) const;
+  void handle_message(Link& link, const PayloadRequest& request) const;
   /// Concerns the histories that no connection holds.
   void handle_log_behind(ChannelId channel);
   void handle_tick();

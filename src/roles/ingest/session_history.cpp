@@ -5,9 +5,8 @@
 namespace tracksplit {
 namespace {
 
-/// Of the frames that viewers have received. They serve only a viewer that is behind and leaves its edge, and
-/// the live frames wait while they are copied to every replica and edge.
-constexpr size_t max_delivered_byte_count = 256 * 1024;
+/// Of the frames that could be deferred: so few delay the live ones less than their fetch would cost.
+constexpr size_t max_undeferred_byte_count = 64 * 1024;
 
 }  // namespace
 
@@ -50,6 +49,7 @@ void SessionHistory::apply_progress(const InputProgress& message) {
 }
 
 void SessionHistory::add_unit(StampedUnit stamped, Duration timestamp_offset, Instant now) {
+  deferred_payloads_.drop_expired_payloads(now);
   const Source source = stamped.unit.source;
   const SourceTime timestamp = stamped.unit.timestamp + timestamp_offset;
   if (!ring_.add_unit(std::move(stamped), now)) return;
@@ -83,24 +83,31 @@ void SessionHistory::send_offer(Link& link, const StreamKey& stream, bool has_pu
   link.send(offer);
 }
 
-void SessionHistory::send_replay(Link& link, const ReplayRequest& request) const {
-  PublishReplayRequest range = request.range;
-  PublishReplayEnd summary = ring_.get_summary();
-  if (const auto offset = offer_.settled.timestamp_offset; offset && request.delivered_time) {
-    const uint64_t start =
-        ring_.find_replay_start(*request.delivered_time - *offset, max_delivered_byte_count);
-    range.first_sequence.video = std::max(range.first_sequence.video, start);
-    summary.expired_end.video = std::max(summary.expired_end.video, start);
+void SessionHistory::send_replay(Link& link, const ReplayRequest& request, Instant now) {
+  const PublishReplayRequest& range = request.range;
+  const Duration offset = offer_.settled.timestamp_offset.value_or(0us);
+  SourceTime deferral_end = SourceTime::min();
+  if (request.deferral && offer_.settled.timestamp_offset) {
+    deferral_end =
+        ring_.find_deferral_end(request.deferral->end_timestamp - offset, max_undeferred_byte_count)
+            .value_or(deferral_end);
   }
-  for (StampedUnit& stamped : ring_.list_units(range))
-    link.send(ReplayUnit{request.stream, request.session_id, std::move(stamped)});
+  for (StampedUnit& stamped : ring_.list_units(range)) {
+    ReplayUnit message{request.stream, request.session_id, std::move(stamped)};
+    if (Unit& unit = message.stamped.unit; unit.source == Source::video && unit.timestamp < deferral_end) {
+      deferred_payloads_.add_payload(request.deferral->term, unit.timestamp + offset,
+                                     std::exchange(unit.payload, {}), now);
+      message.deferral_end = deferral_end + offset;
+    }
+    link.send(message);
+  }
   for (const Source source : all_sources) {
     const auto& units = abandoned_units_[source];
     for (auto item = units.lower_bound(range.first_sequence[source]);
          item != units.end() && item->first < range.end_sequence[source]; ++item)
       link.send(ReplayUnit{request.stream, request.session_id, item->second});
   }
-  link.send(ReplayEnd{request.stream, request.session_id, std::move(summary)});
+  link.send(ReplayEnd{request.stream, request.session_id, ring_.get_summary()});
 }
 
 }  // namespace tracksplit

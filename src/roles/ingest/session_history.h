@@ -6,6 +6,7 @@
 #include "client/cue_ring.h"
 #include "client/unit_ring.h"
 #include "protocol/peer/replay_messages.h"
+#include "roles/ingest/deferred_payloads.h"
 
 namespace tracksplit {
 
@@ -32,7 +33,8 @@ class SessionHistory {
   void send_cues(Link& link, const StreamKey& stream) const;
   /// Does nothing unless some leader has accepted the session.
   void send_offer(Link& link, const StreamKey& stream, bool has_publisher_ring) const;
-  void send_replay(Link& link, const ReplayRequest& request) const;
+  void send_replay(Link& link, const ReplayRequest& request, Instant now);
+  DeferredPayloads& get_deferred_payloads() { return deferred_payloads_; }
 
   bool was_accepted() const { return was_accepted_; }
   bool is_ended() const { return offer_.is_ended; }
@@ -47,6 +49,7 @@ class SessionHistory {
   void advance_end(const PerSource<uint64_t>& end_sequence);
 
   ReplayOffer offer_;
+  DeferredPayloads deferred_payloads_;
   UnitRing ring_;
   CueRing cues_;
   /// By sequence.

@@ -30,13 +30,14 @@ ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, NodeC
       outputs_(
           runtime_, driver.get_log(), driver.get_work_budget(), clocks,
           {.input = state_.get_input(), .outputs = state_.get_outputs(), .takeovers = state_.get_takeovers()},
-          std::move(request_flush)),
+          state_.get_takeovers().deferred_frames, std::move(request_flush)),
       leases_(context, driver.get_work_budget(), driver.get_log().get_channel(), replica_.get_term(), state_,
               [this](Record record) { append(std::move(record)); }),
       input_(
           runtime_, driver.get_log().get_channel(), replica_.get_term(), state_,
           [this](Record record) { append(std::move(record)); }, context.timing.links) {
   if (state_.get_outputs().is_finished) finish_index_ = inherited_index_;
+  skip_deferred_frames();
   leases_.handle_tick(replica_.get_commit_index());
 }
 
@@ -113,11 +114,24 @@ void ChannelLeader::apply_record(const Record& record) {
   if (has_undelayed_output()) attribution_.observe_release(index, output_time, runtime_.now());
 }
 
+// No stage may get them, not even as its history. The keyframe after them is skipped too, so that edges can
+// join there at once.
+void ChannelLeader::skip_deferred_frames() {
+  const SourceTime end = state_.get_takeovers().deferred_frames.end_timestamp;
+  if (end != SourceTime::min())
+    leases_.skip_units_before(
+        {.video = end + get_video_history_duration(state_.get_config().request.format) + 1us});
+}
+
 bool ChannelLeader::process_input(bool can_admit) {
   apply_replica_entries();
   if (can_admit) input_.admit_units();
   const std::optional<ReplayedOutput> replayed = input_.take_replayed_output();
-  if (replayed) leases_.skip_obsolete_units(replayed->released_time, replayed->last_timestamp);
+  if (replayed) {
+    skip_deferred_frames();
+    leases_.skip_obsolete_units(replayed->released_time, replayed->last_timestamp);
+    replay_end_ = {state_.get_next_index() - 1, state_.get_outputs().last_join_bundle};
+  }
   const bool is_complete = leases_.scatter_units();
   if (state_.is_checkpoint_due() || (state_.get_input().is_ended && !replica_.get_log().has_stream_end()))
     append(state_.create_checkpoint(replica_.get_commit_index()));
@@ -131,6 +145,9 @@ void ChannelLeader::publish_committed() {
   attribution_.observe_pauses(runtime_.get_paused_time(), runtime_.now());
   attribution_.observe_commit(commit_index, runtime_.now());
   input_.acknowledge_units(commit_index, [this] { return outputs_.has_lagging_subscriber(); });
+  // Live viewers have most of a replay already, and its bundles would delay the next ones on every link.
+  const bool awaits_first_units = !state_.get_input().find_last_timestamp() && input_.is_replay_pending();
+  outputs_.defer_joins(awaits_first_units || commit_index < replay_end_.index, replay_end_.join_bundle);
   outputs_.publish(commit_index);
   outputs_.announce_suspension(state_.get_input().suspension_reason);
 }

@@ -53,7 +53,14 @@ class ChannelLeader {
   void report_activity(ReportActivity& report);
 
  private:
+  /// The last entry and the last join point of the replayed units that have fallen back at once.
+  struct SkippedOutput {
+    LogIndex index{};
+    BundleIndex join_bundle = 0;
+  };
+
   void append(Record record);
+  void skip_deferred_frames();
   /// Applies the membership changes that the replica has appended by itself.
   void apply_replica_entries();
   bool has_undelayed_output() const { return delayed_output_count_ < state_.get_config().outputs.size(); }
@@ -65,6 +72,7 @@ class ChannelLeader {
   /// The last entry that was applied before this object existed.
   LogIndex inherited_index_;
   std::optional<LogIndex> finish_index_;
+  SkippedOutput replay_end_;
   std::vector<Release> releases_;
   const size_t delayed_output_count_;
   OutputMeter output_meter_;

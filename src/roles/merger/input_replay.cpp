@@ -1,5 +1,7 @@
 #include "roles/merger/input_replay.h"
 
+#include "channel/lease/fallback_schedule.h"
+
 #include <algorithm>
 
 namespace tracksplit {
@@ -50,16 +52,38 @@ PerSource<uint64_t> InputReplay::get_next_sequence(const ReplayOffer& offer) con
   return offer.session_id == log_.input.session_id ? log_.input.get_next_sequences() : offer.first_sequence;
 }
 
-// A log that has survived gets every unit, because its recording would otherwise have a hole.
-std::optional<SourceTime> InputReplay::find_delivered_time(const ReplayOffer& offer) const {
-  if (log_.has_unit() || !offer.released_time) return std::nullopt;
+std::optional<PayloadDeferralRecord> InputReplay::allow_deferral(const Link& link, const ReplayOffer& offer) {
+  const std::pair holder(link.get_id(), offer.session_id);
+  if (log_.has_unit() || !offer.released_time || deferring_holder_.value_or(holder) != holder)
+    return std::nullopt;
+  deferring_holder_ = holder;
+  const ChannelConfig& config = log_.state.get_config();
+  const ChannelRequest& request = config.request;
+  // A viewer reads the bundles of its lagging captions again.
+  const LeaseTiming timing;
+  Duration overlap = get_video_history_duration(request.format);
+  for (const OutputConfig& output : config.outputs) {
+    if (output.caption_track)
+      overlap =
+          std::max(overlap, FallbackSchedule(config, *output.caption_track, timing).get_declared_delay());
+  }
   // The last bundles may not have reached the edges, and an edge may fail with those that are not due.
-  return *offer.released_time - reply_timeout_ / 2 - log_.state.get_config().request.playout_delay;
+  const SourceTime delivered_time = *offer.released_time - reply_timeout_ / 2 - request.playout_delay;
+  return PayloadDeferralRecord{log_.term, delivered_time - overlap};
 }
 
 void InputReplay::handle_message(Link& link, const ReplayOffer& offer) {
   if (offer.session_id == log_.input.session_id) offered_session_id_ = offer.session_id;
-  if (!lacks_input(offer)) return;
+  if (lacks_input(offer)) return add_holder(link, offer);
+  // Another ingest may have acknowledged the units that were in flight at this one.
+  if (offer.session_id != log_.input.session_id || !log_.input.is_timeline_unconfirmed ||
+      get_generation_number(offer.settled.term) >= log_.input.cut_generation_number)
+    return;
+  if (find_session(offer.session_id) != nullptr) return add_holder(link, offer);
+  if (unused_offers_.size() < max_holder_count) unused_offers_.emplace_back(&link, offer);
+}
+
+void InputReplay::add_holder(Link& link, const ReplayOffer& offer) {
   const bool is_connected = offer.stream.serial != 0;
   // Viewers know only from a cut that the bundles of these units change.
   const bool is_log_behind = log_.input.cut_generation_number <= get_generation_number(offer.settled.term);
@@ -79,14 +103,16 @@ void InputReplay::handle_message(Link& link, const ReplayOffer& offer) {
   link.send(ReplayRequest{.stream = offer.stream,
                           .session_id = offer.session_id,
                           .range = {get_next_sequence(offer), {UINT64_MAX, UINT64_MAX}},
-                          .delivered_time = find_delivered_time(session->replay.get_offer())});
+                          .deferral = allow_deferral(link, session->replay.get_offer())});
+  for (const auto& [other_link, other_offer] : std::exchange(unused_offers_, {}))
+    handle_message(*other_link, other_offer);
 }
 
 void InputReplay::handle_message(Link& /*link*/, ReplayUnit message) {
   Session* session = find_session(message.session_id);
   if (session == nullptr) return;
   session->last_message_time = log_.runtime.get_observed_time();
-  session->replay.add_unit(std::move(message.stamped));
+  session->replay.add_unit(std::move(message.stamped), message.deferral_end);
 }
 
 void InputReplay::handle_message(Link& link, const ReplayEnd& message) {
@@ -102,7 +128,15 @@ void InputReplay::handle_message(Link& link, const ReplayEnd& message) {
 }
 
 void InputReplay::close(const Link& link, std::optional<StreamKey> stream) {
+  if (!stream) std::erase_if(unused_offers_, [&](const auto& item) { return item.first == &link; });
+  for (auto& [offer_link, offer] : unused_offers_) {
+    if (offer_link != &link || offer.stream != stream) continue;
+    offer.stream.serial = 0;
+    offer.has_publisher_ring = false;
+  }
   for (Session& session : sessions_) {
+    if (!stream && deferring_holder_ == std::pair(link.get_id(), session.replay.get_offer().session_id))
+      session.replay.drop_deferred_frames();
     if (!stream) std::erase_if(session.holders, [&](const Holder& holder) { return holder.link == &link; });
     for (Holder& holder : session.holders) {
       if (holder.link != &link || holder.stream != stream) continue;

@@ -70,12 +70,13 @@ class InputReplay {
   };
 
   Session* find_session(uint64_t session_id);
+  void add_holder(Link& link, const ReplayOffer& offer);
   bool lacks_input(const ReplayOffer& offer) const;
   /// True if the cut has removed the session, and no later one has begun.
   bool is_cut_session(const ReplayOffer& offer) const;
   PerSource<uint64_t> get_next_sequence(const ReplayOffer& offer) const;
-  /// See ReplayRequest.
-  std::optional<SourceTime> find_delivered_time(const ReplayOffer& offer) const;
+  /// See ReplayRequest::deferral.
+  std::optional<PayloadDeferralRecord> allow_deferral(const Link& link, const ReplayOffer& offer);
   std::vector<Session>::iterator find_earliest_session();
   /// Returns false while more of `session` may arrive, and asks its publisher when that is due.
   bool complete_session(Session& session, bool is_awaited);
@@ -87,6 +88,10 @@ class InputReplay {
   /// By then, the ingests that run have heard of this leader.
   Instant offer_deadline_;
   std::vector<Session> sessions_;
+  /// Of the log's session, which showed no cut unit by themselves.
+  std::vector<std::pair<Link*, ReplayOffer>> unused_offers_;
+  /// The one ingest that may defer payloads, and its session.
+  std::optional<std::pair<LinkId, uint64_t>> deferring_holder_;
   uint64_t offered_session_id_ = 0;
   std::optional<ReplayedOutput> replayed_output_;
 };

@@ -115,6 +115,7 @@ void InputStream::replace_publisher(Link& link, const OpenInput& request, bool i
 }
 
 void InputStream::handle_message(Link& link, const ReplayOffer& message) {
+  payloads_.handle_offer(link, message);
   replay_.handle_message(link, message);
   if (!replay_.is_active() || !publisher_) return;
   close_previous_stream();
@@ -173,6 +174,7 @@ void InputStream::close(const Link& link, const std::optional<StreamKey>& stream
   if (previous_ && previous_->route.matches(link, stream)) previous_.reset();
   if (publisher_ && publisher_->route.matches(link, stream)) publisher_.reset();
   replay_.close(link, stream);
+  if (!stream) payloads_.close(link);
   waiting_.remove_streams(link, stream);
 }
 
@@ -208,6 +210,7 @@ bool InputStream::is_successor_waiting() const {
 void InputStream::acknowledge_units(LogIndex commit_index, const std::function<bool()>& is_delivery_lagging) {
   timeline_.record_commit(commit_index);
   cues_.send_committed(publisher_ ? &publisher_->route : nullptr, commit_index);
+  payloads_.record_commit(commit_index);
   if (!publisher_ || !publisher_->progress.has_uncommitted()) return;
   InputProgress common{.stream = publisher_->route.stream,
                        .end_cause = end_cause_,
@@ -222,6 +225,7 @@ void InputStream::handle_tick() {
              replay_.awaits_offers() ? std::nullopt : waiting_.take_due_stream(runtime_.now()))
     open_input(*delayed->route.link, delayed->request);
   if (previous_ && (!publisher_ || runtime_.now() >= previous_->deadline)) close_previous_stream();
+  payloads_.handle_tick();
   check_pause();
 }
 
@@ -256,7 +260,7 @@ void InputStream::check_pause() {
 }
 
 void InputStream::end_stream() {
-  is_end_deferred_ = replay_.is_active() || replay_.awaits_offers();
+  is_end_deferred_ = is_replay_pending();
   if (input_.is_ended || is_end_deferred_) return;
   // A session that an ingest has replayed is taken to be complete.
   if (!replay_.has_confirmed_session()) timeline_.log_possible_loss();

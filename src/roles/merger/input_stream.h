@@ -4,6 +4,7 @@
 #include "roles/merger/cue_logger.h"
 #include "roles/merger/input_replay.h"
 #include "roles/merger/pause_timer.h"
+#include "roles/merger/payload_fetcher.h"
 #include "roles/merger/progress_reporter.h"
 #include "roles/merger/unit_logger.h"
 #include "roles/merger/waiting_streams.h"
@@ -27,6 +28,7 @@ class InputStream {
   void handle_message(Link& link, const ReplayOffer& message);
   void handle_message(Link& link, ReplayUnit message) { replay_.handle_message(link, std::move(message)); }
   void handle_message(Link& link, const ReplayEnd& message) { replay_.handle_message(link, message); }
+  void handle_message(Link& /*link*/, PayloadReply message) { payloads_.handle_reply(std::move(message)); }
   void handle_message(Link& link, const SuspendInput& message);
   void handle_message(Link& /*link*/, InputCue message) { cues_.add_cue(std::move(message)); }
   void handle_message(Link& /*link*/, const ReplayCues& message) { cues_.restore_cues(message.cues); }
@@ -39,6 +41,8 @@ class InputStream {
   /// Logs the waiting units that the pacers allow.
   void admit_units();
   std::optional<ReplayedOutput> take_replayed_output() { return replay_.take_replayed_output(); }
+  /// Units that a takeover has cut may be about to be logged at once.
+  bool is_replay_pending() const { return replay_.is_active() || replay_.awaits_offers(); }
   /// See ProgressReporter::send_committed.
   void acknowledge_units(LogIndex commit_index, const std::function<bool()>& is_delivery_lagging = {});
   /// Ends the stream if its publisher has been away or idle for too long, and outputs the last units of a
@@ -110,6 +114,7 @@ class InputStream {
   UnitLogger units_{log_, timeline_, gaps_};
   CueLogger cues_{log_};
   InputReplay replay_;
+  PayloadFetcher payloads_{log_};
   WaitingStreams waiting_;
   /// end_stream waits for the replay.
   bool is_end_deferred_ = false;

@@ -65,7 +65,10 @@ bool LeaseDriver::scatter_units() {
 }
 
 void LeaseDriver::skip_obsolete_units(std::optional<SourceTime> released_time, SourceTime last_timestamp) {
-  const auto ends = table_.find_obsolete_end(released_time, last_timestamp);
+  skip_units_before(table_.find_obsolete_end(released_time, last_timestamp));
+}
+
+void LeaseDriver::skip_units_before(const PerSource<std::optional<SourceTime>>& ends) {
   // The video track comes first, but reads the analysers.
   for (size_t count = 1; count <= tracks_.size(); ++count) {
     const auto index = static_cast<TrackIndex>(count % tracks_.size());

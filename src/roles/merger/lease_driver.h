@@ -47,6 +47,8 @@ class LeaseDriver {
   /// Lets the live units overtake a long replay; see LeaseTable::find_obsolete_end. It precedes
   /// scatter_units.
   void skip_obsolete_units(std::optional<SourceTime> released_time, SourceTime last_timestamp);
+  /// Lets each source's undecided units before its end fall back.
+  void skip_units_before(const PerSource<std::optional<SourceTime>>& ends);
   void follow_entry(const ChannelEntry& entry) { table_.follow_entry(entry); }
   void set_viewer_count(uint32_t viewer_count) { table_.set_viewer_count(viewer_count); }
   void handle_tick(LogIndex commit_index);

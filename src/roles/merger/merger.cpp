@@ -296,7 +296,7 @@ class Merger::Impl {
     } else {
       is_known = dispatch_frame<OpenInput, ReplayOffer, ReplayUnit, ReplayEnd, IngestSealed, SuspendInput,
                                 InputDeferred, IngestClock, MergerCutoff, EndInput, Subscribe, ReportAudience,
-                                CloseStream, WatchLeader, UnwatchLeader, InputCue, ReplayCues>(
+                                CloseStream, WatchLeader, UnwatchLeader, InputCue, ReplayCues, PayloadReply>(
           frame, [&](auto message) { handle_stream(link, std::move(message)); });
     }
     if (!is_known && !directory_.serve_cached_view(link, frame)) link.handle_unknown_frame(frame);

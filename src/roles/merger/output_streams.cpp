@@ -16,6 +16,7 @@ constexpr size_t max_queued_size_for_replay = 1024 * 1024;
 /// A viewer that resumes after a failover is less far behind its delay. It must not wait.
 constexpr Duration max_live_lag = 5s;
 constexpr BundleIndex max_bundles_per_second = 120;
+constexpr size_t max_recent_join_count = 32;
 constexpr size_t max_queued_size = 32 * 1024 * 1024;
 
 BundleIndex find_fastest_bundle(const OutputProgress& progress) {
@@ -26,7 +27,8 @@ BundleIndex find_fastest_bundle(const OutputProgress& progress) {
 }  // namespace
 
 OutputStreams::OutputStreams(Runtime& runtime, const StoredLog& log, WorkBudget& budget, NodeClocks& clocks,
-                             const ChannelSnapshot& start, std::function<void()> request_flush)
+                             const ChannelSnapshot& start, const DeferredFrames& deferred_frames,
+                             std::function<void()> request_flush)
     : log_(log),
       budget_(budget),
       arrivals_(runtime, clocks, start.input.last_arrivals, find_fastest_bundle(start.outputs)),
@@ -34,7 +36,8 @@ OutputStreams::OutputStreams(Runtime& runtime, const StoredLog& log, WorkBudget&
       max_output_delay_(compute_max_output_delay(log.get_config())),
       max_viewer_delay_(compute_max_viewer_delay(log.get_config())),
       request_flush_(std::move(request_flush)),
-      cuts_(start.takeovers.cuts) {}
+      cuts_(start.takeovers.cuts),
+      deferred_frames_(deferred_frames) {}
 
 OutputStreams::~OutputStreams() {
   for (const Subscription& subscription : subscriptions_) {
@@ -65,6 +68,9 @@ OutputStreams::JoinPoint OutputStreams::find_delayed_join_point() const {
 }
 
 OutputStreams::JoinPoint OutputStreams::find_join_point(BundleIndex bundle) const {
+  if (const auto next = std::ranges::upper_bound(recent_join_bundles_, bundle);
+      next != recent_join_bundles_.begin() && log_.find_checkpoint(next[-1], log_.get_commit_index()))
+    return {next[-1]};
   BundleIndex first_retained = bundle;
   for (auto index = log_.find_checkpoint(bundle, log_.get_commit_index()); index;
        index = log_.find_checkpoint(bundle, *index - 1)) {
@@ -78,9 +84,15 @@ OutputStreams::JoinPoint OutputStreams::find_join_point(BundleIndex bundle) cons
 }
 
 bool OutputStreams::update_join_point(Subscription& subscription) const {
-  if (!subscription.awaits_history || subscription.is_accepted) return true;
-  const JoinPoint point = subscription.dependent_bundle ? find_join_point(*subscription.dependent_bundle)
-                                                        : find_delayed_join_point();
+  if (subscription.is_accepted) return true;
+  const bool was_deferred =
+      std::exchange(subscription.is_deferred, subscription.is_start_optional && are_joins_deferred_);
+  if (subscription.is_deferred) return false;
+  if (!subscription.awaits_history && !was_deferred) return true;
+  JoinPoint point = subscription.dependent_bundle ? find_join_point(*subscription.dependent_bundle)
+                                                  : find_delayed_join_point();
+  if (was_deferred) point.bundle = std::min(point.bundle, replay_join_bundle_);
+  if (subscription.is_start_optional) point.bundle = std::max(point.bundle, deferral_end_bundle_);
   subscription.next_video = point.bundle;
   std::ranges::fill(subscription.next_audio, point.bundle);
   subscription.awaits_history = point.awaits_history;
@@ -141,19 +153,30 @@ void OutputStreams::publish(LogIndex commit_index) {
   }
   for (; !uncommitted_.empty() && uncommitted_.front().first <= commit_index; uncommitted_.pop_front()) {
     const auto* video = std::get_if<VideoRelease>(&uncommitted_.front().second);
-    if (video != nullptr && video->is_join_point) last_join_bundle_ = video->bundle;
+    if (video != nullptr && video->is_join_point) record_join_point(*video);
     if (video != nullptr) sample_frame(FramePoint::leader_committed, log_.get_channel(), video->timestamp);
     for (Subscription& subscription : subscriptions_) {
       if (subscription.is_live) send(subscription, uncommitted_.front().second);
     }
   }
   for (Subscription& subscription : subscriptions_) {
-    if (subscription.is_live || !update_join_point(subscription) || !catch_up(subscription, commit_index))
+    if (subscription.is_live || !update_join_point(subscription) ||
+        !load_payloads(subscription, commit_index) || !catch_up(subscription, commit_index))
       continue;
     subscription.replay = nullptr;
+    subscription.payloads = nullptr;
     subscription.is_live = true;
   }
   std::erase_if(subscriptions_, [](const Subscription& item) { return item.is_closed; });
+}
+
+void OutputStreams::record_join_point(const VideoRelease& video) {
+  const BundleIndex bundle = last_join_bundle_ = video.bundle;
+  if (cuts_.empty()) return;
+  if (video.timestamp <= deferred_frames_.end_timestamp) deferral_end_bundle_ = bundle;
+  if (recent_join_bundles_.size() == max_recent_join_count)
+    recent_join_bundles_.erase(recent_join_bundles_.begin());
+  recent_join_bundles_.push_back(bundle);
 }
 
 void OutputStreams::announce_suspension(const std::string& reason) {
@@ -170,23 +193,47 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
     ++next_bundle;
     return true;
   };
+  if (subscription.awaits_payloads) return;
   Link& link = *subscription.link;
   if (const auto* audio = std::get_if<AudioRelease>(&release)) {
     if (!advance_cursor(audio->bundle, subscription.next_audio[audio->output_index])) return;
     link.send(AudioPartOf<const BundleAudio*>{subscription.stream, audio->bundle, audio->output_index,
                                               &audio->audio});
   } else if (const auto* video = std::get_if<VideoRelease>(&release)) {
-    if (!advance_cursor(video->bundle, subscription.next_video)) return;
-    if (!video->references.frames.empty()) link.send(VideoReferences{subscription.stream, video->references});
-    std::optional<SentArrival> arrival;
-    if (max_viewer_delay_ > 0us) arrival = arrivals_.describe_arrival(*video);
-    link.send(VideoPartOf<const BundleVideo*>{
-        subscription.stream, video->bundle, video->is_join_point, video->is_private, arrival, video->losses,
-        video->cues, video->timeline ? subscription.timeline.take_update(*video->timeline) : std::nullopt,
-        video->held_picture.frames.empty() ? &video->video : &video->held_picture});
+    const bool is_deferred = has_deferred_frame(*video, deferred_frames_);
+    if (is_deferred && subscription.payloads == nullptr && video->bundle >= subscription.next_video &&
+        video->bundle < subscription.end_bundle) {
+      subscription.awaits_payloads = true;
+      subscription.is_live = false;
+    } else if (advance_cursor(video->bundle, subscription.next_video)) {
+      is_deferred ? send_video(subscription, subscription.payloads->restore_release(*video))
+                  : send_video(subscription, *video);
+    }
   } else {
     send_end(subscription);
   }
+}
+
+void OutputStreams::send_video(Subscription& subscription, const VideoRelease& video) {
+  Link& link = *subscription.link;
+  if (!video.references.frames.empty()) link.send(VideoReferences{subscription.stream, video.references});
+  std::optional<SentArrival> arrival;
+  if (max_viewer_delay_ > 0us) arrival = arrivals_.describe_arrival(video);
+  link.send(VideoPartOf<const BundleVideo*>{
+      subscription.stream, video.bundle, video.is_join_point, video.is_private, arrival, video.losses,
+      video.cues, video.timeline ? subscription.timeline.take_update(*video.timeline) : std::nullopt,
+      video.held_picture.frames.empty() ? &video.video : &video.held_picture});
+}
+
+bool OutputStreams::load_payloads(Subscription& subscription, LogIndex commit_index) {
+  if (!subscription.awaits_payloads) return true;
+  if (deferred_frames_.is_pending || commit_index < deferred_frames_.last_index) return false;
+  if (subscription.payloads == nullptr) subscription.payloads = payloads_.lock();
+  if (subscription.payloads == nullptr)
+    payloads_ = subscription.payloads =
+        std::make_shared<PayloadLoader>(log_, deferred_frames_, request_flush_);
+  subscription.awaits_payloads = !subscription.payloads->load_payloads();
+  return !subscription.awaits_payloads;
 }
 
 void OutputStreams::send_end(Subscription& subscription) {
@@ -251,6 +298,11 @@ bool OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) 
         has_replay ? subscription.replay->replay_through(commit_index, releases) : LogReplay::Status::failed;
     for (const Release& release : releases) send(subscription, release);
     releases.clear();
+    if (subscription.awaits_payloads) {
+      subscription.replay = nullptr;
+      request_flush_();
+      return false;
+    }
 
     if (status == LogReplay::Status::failed && log_.is_history_pending()) {
       subscription.replay = nullptr;

@@ -6,6 +6,7 @@
 #include "protocol/peer/timeline_announcer.h"
 #include "roles/merger/arrival_converter.h"
 #include "roles/merger/log_replay.h"
+#include "roles/merger/payload_loader.h"
 
 namespace tracksplit {
 
@@ -15,8 +16,10 @@ namespace tracksplit {
 class OutputStreams {
  public:
   /// `start` has the input, the outputs and the takeovers after the entries whose releases are not enqueued.
+  /// `deferred_frames` follows the log.
   OutputStreams(Runtime& runtime, const StoredLog& log, WorkBudget& budget, NodeClocks& clocks,
-                const ChannelSnapshot& start, std::function<void()> request_flush);
+                const ChannelSnapshot& start, const DeferredFrames& deferred_frames,
+                std::function<void()> request_flush);
   /// Tells the subscribers to find the next leader.
   ~OutputStreams();
 
@@ -26,6 +29,12 @@ class OutputStreams {
   }
   /// `commit_index` must have reached the entries whose releases were not enqueued.
   void publish(LogIndex commit_index);
+  /// The subscriptions without a first bundle wait while `is_deferred`. They then start no later than
+  /// `join_bundle`.
+  void defer_joins(bool is_deferred, BundleIndex join_bundle) {
+    are_joins_deferred_ = is_deferred;
+    replay_join_bundle_ = join_bundle;
+  }
   /// Sends OutputSuspension to the subscriptions for which `reason` is news.
   void announce_suspension(const std::string& reason);
 
@@ -49,6 +58,8 @@ class OutputStreams {
     std::vector<BundleIndex> next_audio;
     /// The subscriber asked for the latest join point, not for a specific bundle, so it may start later.
     bool is_start_optional = false;
+    /// See defer_joins.
+    bool is_deferred = false;
     /// See JoinPoint.
     bool awaits_history = false;
     /// With Subscribe::starts_at_join_point.
@@ -60,6 +71,9 @@ class OutputStreams {
     bool is_closed = false;
     std::unique_ptr<LogReplay> replay;
     TimelineAnnouncer timeline;
+    /// Its next bundle has a deferred frame, and `payloads` is not loaded.
+    bool awaits_payloads = false;
+    std::shared_ptr<PayloadLoader> payloads;
   };
 
   struct JoinPoint {
@@ -74,7 +88,12 @@ class OutputStreams {
   JoinPoint find_join_point(BundleIndex bundle) const;
   /// Returns false while `subscription` waits for its join point.
   bool update_join_point(Subscription& subscription) const;
+  void record_join_point(const VideoRelease& video);
+  /// Sends nothing more once it has set `awaits_payloads`.
   void send(Subscription& subscription, const Release& release);
+  void send_video(Subscription& subscription, const VideoRelease& video);
+  /// Returns false while `subscription` awaits them.
+  bool load_payloads(Subscription& subscription, LogIndex commit_index);
   void accept(Subscription& subscription);
   static void send_end(Subscription& subscription);
   static void close_as_expired(Subscription& subscription);
@@ -87,10 +106,18 @@ class OutputStreams {
   ArrivalConverter arrivals_;
   /// Only committed entries advance it: another leader may decide the same bundle as no join point.
   BundleIndex last_join_bundle_;
+  /// For the splices after a cut: a replay of input releases seconds of bundles without a checkpoint.
+  std::vector<BundleIndex> recent_join_bundles_;
+  /// The join point after the deferred frames, if this leader has released it.
+  BundleIndex deferral_end_bundle_ = 0;
+  BundleIndex replay_join_bundle_ = 0;
+  bool are_joins_deferred_ = false;
   const Duration max_output_delay_;
   const Duration max_viewer_delay_;
   std::function<void()> request_flush_;
   const std::vector<OutputCut> cuts_;
+  const DeferredFrames& deferred_frames_;
+  std::weak_ptr<PayloadLoader> payloads_;
   SlidingWindow<std::pair<LogIndex, Release>> uncommitted_;
   std::vector<Subscription> subscriptions_;
 };

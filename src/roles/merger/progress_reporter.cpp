@@ -16,7 +16,9 @@ Duration compute_replay_duration(const MergeState& state) {
         last_timestamp && units.contains(position))
       unreleased = std::max(unreleased, *last_timestamp - units[position].unit.timestamp);
   }
-  const int64_t step_count = (unreleased + margin) / min_replay_duration;
+  // An edge may fail with the bundles that are not due yet.
+  const Duration undelivered = unreleased + state.get_config().request.playout_delay;
+  const int64_t step_count = (undelivered + margin) / min_replay_duration;
   return step_count == 0 ? 0us : (step_count + 1) * min_replay_duration;
 }
 

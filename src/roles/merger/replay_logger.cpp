@@ -11,6 +11,7 @@ void ReplayLogger::log_session() {
                                              ? offer_.settled.timestamp_offset
                                              : timeline_.find_offset(offer_.session_id);
   if (!input.has_session_offset && offset) log_.append(TimestampOffsetRecord{*offset});
+  if (const auto end = replay_.get_deferral_end()) log_.append(PayloadDeferralRecord{log_.term, *end});
   if (input.has_session_offset) log_units();
 
   for (const Source source : all_sources) {

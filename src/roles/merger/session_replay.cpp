@@ -25,14 +25,21 @@ void SessionReplay::merge_offer(const ReplayOffer& other) {
   offer_.is_ended |= other.is_ended;
 }
 
-void SessionReplay::add_unit(StampedUnit stamped) {
+void SessionReplay::add_unit(StampedUnit stamped, std::optional<SourceTime> deferral_end) {
   const Source source = stamped.unit.source;
   const uint64_t sequence = stamped.unit.sequence;
   const size_t size = stamped.unit.payload.size();
   if (source > Source::audio || payload_byte_count_ + size > max_payload_byte_count ||
       units_.video.size() + units_.audio.size() >= max_unit_count)
     return;
-  if (units_[source].emplace(sequence, std::move(stamped)).second) payload_byte_count_ += size;
+  if (!units_[source].emplace(sequence, std::move(stamped)).second) return;
+  payload_byte_count_ += size;
+  deferral_end_ = std::max(deferral_end_, deferral_end);
+}
+
+void SessionReplay::drop_deferred_frames() {
+  if (std::exchange(deferral_end_, std::nullopt))
+    std::erase_if(units_.video, [](const auto& item) { return item.second.unit.payload.empty(); });
 }
 
 void SessionReplay::add_summary(const PublishReplayEnd& summary) {

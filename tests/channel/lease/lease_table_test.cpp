@@ -28,8 +28,12 @@ class LeaseTableTest : public testing::Test {
     for (const LeaseEffects::Message& message : std::exchange(effects.messages, {})) {
       if (const auto* offer = std::get_if<OfferLease>(&message.body)) {
         leases[offer->lease.track] = offer->lease;
+        if (offer->lease.track == video_track) may_lack_history = offer->may_lack_history;
         table->handle_message(node, LeaseAccepted{offer->lease, true, 0us}, now);
       }
+      const auto* work = std::get_if<Work>(&message.body);
+      if (work != nullptr && work->lease.track == video_track && !first_frame_time)
+        first_frame_time = work->unit.timestamp;
       if (const auto* pause = std::get_if<PauseLease>(&message.body))
         paused_tracks.push_back(pause->lease.track);
     }
@@ -59,7 +63,41 @@ class LeaseTableTest : public testing::Test {
   std::optional<LeaseTable> table;
   std::map<TrackIndex, LeaseKey> leases;
   std::vector<TrackIndex> paused_tracks;
+  /// Of the video's last offer, and of its first input.
+  bool may_lack_history = false;
+  std::optional<SourceTime> first_frame_time;
 };
+
+/// A log of real video without a survivor, whose replay has a keyframe every second.
+class ReplayedHistoryTest : public LeaseTableTest {
+ protected:
+  void replay_units(Duration skip_end) {
+    ChannelConfig config = ChannelLogBuilder::make_config();
+    config.request.format = MediaFormat::h264_aac;
+    config.request.rates.audio = {};
+    log.emplace(config);
+    log->append(GenerationRecord{.generation_number = 1});
+    for (int index = 0; index < 125; ++index)
+      log->add_unit(Source::video, 40ms * index, 40ms, index % 25 == 0);
+    for (Position position{}; 40ms * to_integer(position) < skip_end; ++position)
+      log->append(DecisionRecord{
+          .track = video_track, .fallback_reason = FallbackReason::deadline, .position = position});
+    elect_leader();
+    advance_time(50ms);
+  }
+};
+
+TEST_F(ReplayedHistoryTest, FirstLeaseGetsTheFramesFromWhichTheBlurTracksFaces) {
+  replay_units(4500ms);
+  EXPECT_EQ(first_frame_time, SourceTime(3s));
+  EXPECT_FALSE(may_lack_history);
+}
+
+TEST_F(ReplayedHistoryTest, FirstLeaseIsToldIfTheReplayLacksThoseFrames) {
+  replay_units(500ms);
+  EXPECT_EQ(first_frame_time, SourceTime(0s));
+  EXPECT_TRUE(may_lack_history);
+}
 
 TEST_F(LeaseTableTest, ReplayedFramesAreNotProcessedUnderChangedPrivacyParameters) {
   ChannelConfig config = ChannelLogBuilder::make_config();

@@ -318,6 +318,16 @@ TEST_F(InputReplayTest, UnitsWithoutAnOutcomeAreLoggedOnlyIfAnotherIngestHasAckn
   EXPECT_THAT(list_losses(), IsEmpty());
 }
 
+TEST_F(InputReplayTest, IngestThatHasAcknowledgedNoCutUnitIsAskedForThoseInFlight) {
+  start_leader(10);
+  const ReplayOffer earlier = make_offer(10, closed_stream);
+  input->handle_message(link, earlier);
+  offer_units(make_offer(20), 13);
+  tick_for(200ms);
+  send_replay(earlier, 10, 13);
+  expect_units(0, 20);
+}
+
 TEST_F(InputReplayTest, SessionWithoutSettledInputGetsItsOffsetFromTheDirectory) {
   start_leader(0);
   offer_units({.stream = open_stream, .session_id = 1}, 0);

@@ -152,6 +152,7 @@ RunStatistics ClusterRun::get_statistics() const {
     statistics["unknown_units"] += workload.get_outcome_count(UnitOutcome::unknown);
     for (const auto& viewer : workload.get_viewers()) {
       statistics["viewers"] += 1;
+      statistics["longest_gap_sum_ms"] += viewer.longest_gap / 1ms;
       statistics["viewers_of_truncated_logs"] +=
           log_checker_.has_lost_entries(log_checker_.find_channel(viewer.history.incarnation)) ? 1 : 0;
       statistics["expired_viewers"] += viewer.has_expired ? 1 : 0;

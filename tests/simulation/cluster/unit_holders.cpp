@@ -8,6 +8,16 @@ constexpr Duration min_reachable_time = 2s;
 /// Leaves a margin for the drift of the holder's clock.
 constexpr Duration max_replay_age = min_replay_duration * 9 / 10;
 
+std::set<SourceTime> list_restored_times(const SimulatedDisk::Replica& replica) {
+  std::set<SourceTime> times;
+  for (const LogEntry& entry : replica.entries) {
+    const auto* record = std::get_if<FramePayloadsRecord>(&entry.record);
+    if (record == nullptr) continue;
+    for (const FramePayload& frame : record->frames) times.insert(frame.timestamp);
+  }
+  return times;
+}
+
 }  // namespace
 
 BundleIndex find_first_bundle(const SimulatedDisk::Replica& replica) {
@@ -48,9 +58,12 @@ void UnitHolders::record_takeover(ChannelId channel, const GenerationRecord& gen
     const auto replica = node.data.disk.replicas.find(channel);
     if (replica == node.data.disk.replicas.end() || !is_reachable(node.host.get_name())) continue;
     first_bundle = std::min(first_bundle, find_first_bundle(replica->second));
+    const std::set<SourceTime> restored_times = list_restored_times(replica->second);
     for (const LogEntry& entry : replica->second.entries) {
       const auto* record = std::get_if<UnitRecord>(&entry.record);
-      if (record != nullptr && !record->unit.has_flag(unit_flags::decode_only))
+      // See PayloadDeferralRecord.
+      if (record != nullptr && !record->unit.has_flag(unit_flags::decode_only) &&
+          (!record->unit.payload.empty() || restored_times.contains(record->unit.timestamp)))
         stored_units_.emplace(UnitKey(record->unit), node.host.get_name());
     }
   }
