@@ -175,13 +175,14 @@ void Takeover::advance_phase() {
   if (const auto* confirming = std::get_if<Confirming>(&phase_)) {
     if (is_lossless([&](NodeId node) { return confirming->confirmed_nodes.contains(node); }))
       return start_fetch(true);
-    if (!has_elapsed(confirming->start_time, environment_.timing.get_seal_timeout())) return;
+    if (!has_elapsed(confirming->start_time, environment_.timing.links.heartbeat_interval)) return;
     // One slow disk may forget its seal, like one that is rolled back: the restart rule restores it.
     for (const NodeId slow_node : confirming->unsynced_nodes) {
       if (is_lossless(
               [&](NodeId node) { return node == slow_node || confirming->confirmed_nodes.contains(node); }))
         return start_fetch(true);
     }
+    if (!has_elapsed(confirming->start_time, environment_.timing.get_seal_timeout())) return;
     if (may_cut()) return start_fetch(false);
     // Slow disks can still confirm, so only a further answer is a reason to start again.
     if (confirming->nodes.size() == answers_.size()) return;

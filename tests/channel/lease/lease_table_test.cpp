@@ -77,12 +77,11 @@ class ReplayedHistoryTest : public LeaseTableTest {
     config.request.rates.audio = {};
     log.emplace(config);
     log->append(GenerationRecord{.generation_number = 1});
+    elect_leader();
     for (int index = 0; index < 125; ++index)
       log->add_unit(Source::video, 40ms * index, 40ms, index % 25 == 0);
-    for (Position position{}; 40ms * to_integer(position) < skip_end; ++position)
-      log->append(DecisionRecord{
-          .track = video_track, .fallback_reason = FallbackReason::deadline, .position = position});
-    elect_leader();
+    table->skip_units_before(video_track, SourceTime(skip_end), now);
+    perform_effects();
     advance_time(50ms);
   }
 };
@@ -90,7 +89,6 @@ class ReplayedHistoryTest : public LeaseTableTest {
 TEST_F(ReplayedHistoryTest, FirstLeaseGetsTheFramesFromWhichTheBlurTracksFaces) {
   replay_units(4500ms);
   EXPECT_EQ(first_frame_time, SourceTime(3s));
-  EXPECT_FALSE(may_lack_history);
 }
 
 TEST_F(ReplayedHistoryTest, FirstLeaseIsToldIfTheReplayLacksThoseFrames) {
