@@ -44,6 +44,13 @@ std::vector<Link*> LeaderTracker::list_member_links(ChannelId channel) const {
   return links;
 }
 
+Link* LeaderTracker::dial_merger(NodeId node) {
+  Member& member = members_[node];
+  member.unused_since = runtime_.now();
+  if (member.link == nullptr) dial_member(node, member);
+  return member.link;
+}
+
 void LeaderTracker::confirm_leader(ChannelId channel) {
   Channel* state = find_channel(channel);
   if (state == nullptr || state->leader_link == nullptr) return;

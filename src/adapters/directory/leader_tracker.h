@@ -35,6 +35,8 @@ class LeaderTracker {
   Link* find_leader_link(ChannelId channel) const;
   /// The links that are up to the mergers of a tracked channel.
   std::vector<Link*> list_member_links(ChannelId channel) const;
+  /// Returns the link to any merger, or null without its address. It stays open for a few seconds.
+  Link* dial_merger(NodeId node);
   /// Call when the leader accepts a stream. Only that, not a notice, proves that the channel has a leader.
   void confirm_leader(ChannelId channel);
   /// Call when the leader acknowledges further units, which proves that the channel has a quorum.

@@ -5,6 +5,7 @@
 #include "base/net/frame_splitter.h"
 #include "protocol/peer/control_messages.h"
 #include "protocol/peer/cue_messages.h"
+#include "protocol/peer/holder_messages.h"
 #include "protocol/peer/lease_messages.h"
 #include "protocol/peer/replay_messages.h"
 #include "protocol/peer/replication_messages.h"
@@ -37,6 +38,7 @@ bool may_send(Role role, MessageType type) {
     case PayloadReply::type:
       return role == Role::ingest;
     case Subscribe::type:
+    case ReadHolder::type:
       return role == Role::edge;
     case OfferLease::type:
     case ResumeLease::type:

@@ -42,6 +42,19 @@ ReplicaLog::ReplicaLog(StoredReplica stored)
   advance_commit_index(get_recorded_commit_index());
 }
 
+ReplicaLog::ReplicaLog(LogSummary summary)
+    : channel_(summary.id),
+      config_(std::move(summary.config)),
+      cache_(summary.commit_index + 1),
+      outline_(std::move(summary.outline)),
+      commit_index_(summary.commit_index),
+      written_index_(commit_index_),
+      synced_index_(commit_index_) {}
+
+LogSummary ReplicaLog::summarize_log() const {
+  return {channel_, config_, outline_, std::max(get_base_index(), std::min(commit_index_, written_index_))};
+}
+
 LogIndex ReplicaLog::get_recorded_commit_index() const {
   const auto& checkpoints = outline_.get_checkpoints();
   return checkpoints.empty() ? LogIndex{} : checkpoints.back().value.commit_index;
@@ -194,6 +207,7 @@ void ReplicaLog::cut_entries(LogIndex index) {
 void ReplicaLog::discard_entries() {
   if (get_last_index() == LogIndex{}) return;
   write_new_entries();
+  auto summary = std::make_unique<LogSummary>(summarize_log());
   truncate_from(LogIndex{1});
   outline_ = LogOutline({});
   fragments_.clear();
@@ -203,7 +217,8 @@ void ReplicaLog::discard_entries() {
   state_ = {.term = state_.term,
             .voted_for = state_.voted_for,
             .created_placement_version = state_.created_placement_version};
-  state_write_count_ = queue_write({.state = std::make_unique<ReplicaState>(state_), .is_reset = true});
+  state_write_count_ =
+      queue_write({.state = std::make_unique<ReplicaState>(state_), .discarded_log = std::move(summary)});
 }
 
 LogIndex ReplicaLog::find_resume_base(Duration delay) const {

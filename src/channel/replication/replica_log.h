@@ -15,6 +15,18 @@
 
 namespace tracksplit {
 
+/// What a reader of a log's stored entries needs, as of one moment.
+struct LogSummary {
+  /// In the store.
+  ChannelId id = ChannelId::none;
+  ChannelConfig config;
+  LogOutline outline;
+  /// It has been written.
+  LogIndex commit_index{};
+
+  uint32_t get_generation() const { return get_generation_number(outline.get_entry_term(commit_index)); }
+};
+
 /// Without `state`, the entries replace those from `first_index` on. With it they are history, or none.
 struct LogWrite {
   LogIndex first_index{};
@@ -22,8 +34,8 @@ struct LogWrite {
   std::unique_ptr<ReplicaState> state;
   /// The entries only take the place of their own unreadable copies.
   bool is_rewrite = false;
-  /// `state` replaces the whole replica.
-  bool is_reset = false;
+  /// If set, `state` replaces the whole replica, which this describes.
+  std::unique_ptr<LogSummary> discarded_log;
 };
 
 /// One replica's entries, term and vote, without I/O: it keeps recent entries in memory and queues its
@@ -32,6 +44,10 @@ struct LogWrite {
 class ReplicaLog {
  public:
   explicit ReplicaLog(StoredReplica stored);
+  /// For reading only.
+  explicit ReplicaLog(LogSummary summary);
+
+  LogSummary summarize_log() const;
 
   ChannelId get_channel() const { return channel_; }
   const ChannelConfig& get_config() const { return config_; }

@@ -8,12 +8,12 @@ StoredReplica StoredLog::create(LogStore& store, ChannelId channel, const Channe
   return {.channel = channel, .config = config, .state = state};
 }
 
-void StoredLog::submit_writes(const std::function<void()>& before_reset) {
+void StoredLog::submit_writes(const std::function<void(const LogSummary&)>& before_reset) {
   take_writes([&](const LogWrite& write) {
     if (write.is_rewrite) {
       tickets_.push_back(store_.rewrite_entries(get_channel(), write.first_index, write.entries));
-    } else if (write.is_reset) {
-      if (before_reset) before_reset();
+    } else if (write.discarded_log != nullptr) {
+      if (before_reset) before_reset(*write.discarded_log);
       tickets_.push_back(store_.reset_replica(get_channel(), get_config(), *write.state));
     } else if (write.state == nullptr) {
       tickets_.push_back(store_.append(get_channel(), write.first_index, write.entries));

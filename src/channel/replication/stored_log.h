@@ -13,12 +13,15 @@ class StoredLog : public ReplicaLog {
  public:
   StoredLog(LogStore& store, StoredReplica stored) : ReplicaLog(std::move(stored)), store_(store) {}
 
+  /// For reading only.
+  StoredLog(LogStore& store, LogSummary summary) : ReplicaLog(std::move(summary)), store_(store) {}
+
   /// Writes a new, empty replica to `store`.
   static StoredReplica create(LogStore& store, ChannelId channel, const ChannelConfig& config,
                               const ReplicaState& state);
 
   /// Hands the log's writes to the store. `before_reset` may move the stored replica away.
-  void submit_writes(const std::function<void()>& before_reset = nullptr);
+  void submit_writes(const std::function<void(const LogSummary&)>& before_reset = nullptr);
   /// Tells the log which of them are synced.
   void observe_syncs();
   /// Tells the log which entries the store cannot read.

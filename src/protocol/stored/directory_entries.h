@@ -138,6 +138,10 @@ struct GenerationEntry {
   bool is_established = false;
   /// See RequestTakeover::is_log_behind. No cursor of an earlier generation stays valid.
   bool is_log_behind = false;
+  /// The holders of the log before this takeover. They keep what it has cut, and serve it to edges.
+  std::vector<NodeId> former_holders;
+  /// Of the last range that this generation has announced as lost.
+  std::optional<SourceTime> loss_end;
 
   NodeId get_recovery_leader() const { return voters.front().id; }
   bool operator==(const GenerationEntry&) const = default;

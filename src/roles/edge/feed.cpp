@@ -178,6 +178,8 @@ const std::string& Feed::get_suspension_reason(size_t output_index) const {
 
 void Feed::handle_message(const OutputEnded&) {
   if (!cache_) throw ProtocolError("OutputEnded precedes SubscribeAccepted");
+  // Its side of a partition may have given the publisher up.
+  if (archive_) return;
   is_ended_ = true;
   notify_all_readers();
 }

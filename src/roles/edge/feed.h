@@ -5,6 +5,7 @@
 
 #include "adapters/status/duration_histogram.h"
 #include "protocol/peer/reference_messages.h"
+#include "roles/edge/archives.h"
 #include "roles/edge/fragment_cache.h"
 #include "roles/edge/generations.h"
 #include "roles/edge/splice.h"
@@ -52,6 +53,9 @@ class Feed {
 
   /// For a new replay feed: its cache also gets the bundles since the join point before its range.
   void include_references() { includes_references_ = true; }
+  /// For a new replay feed: it reads `archive` instead of the channel's log, and counts as replaced once no
+  /// holder has a further bundle.
+  void read_archive(Archive archive) { archive_ = std::move(archive); }
   /// For a new live feed: takes the bundles of `replaced` that the log which has sent `accepted` shares.
   void copy_shared_bundles(const Feed& replaced, const SubscribeAccepted& accepted);
   /// A later generation has cut this feed's log. It gets no further part, and releases those that it has.
@@ -94,6 +98,7 @@ class Feed {
 
   ChannelId get_channel() const { return channel_; }
   const std::optional<BundleRange>& get_range() const { return range_; }
+  const std::optional<Archive>& get_archive() const { return archive_; }
   bool includes_references() const { return includes_references_; }
   /// Valid with a cache.
   const Generations& get_generations() const { return generations_; }
@@ -133,6 +138,7 @@ class Feed {
   Runtime& runtime_;
   ChannelId channel_;
   std::optional<BundleRange> range_;
+  std::optional<Archive> archive_;
   DurationHistogram& gaps_;
   Instant accept_time_;
   std::optional<Instant> last_bundle_time_;

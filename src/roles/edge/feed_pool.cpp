@@ -66,8 +66,9 @@ Feed& FeedPool::get_live_feed(const ChannelEntry& channel, bool has_cursor) {
   return *route->feed;
 }
 
-Feed* FeedPool::get_replay_feed(const ChannelEntry& channel, BundleIndex index, bool needs_references) {
-  return find_or_add_replay_feed(channel, index, index, options_.max_replay_count, needs_references);
+Feed* FeedPool::get_replay_feed(const ChannelEntry& channel, BundleIndex index, bool needs_references,
+                                const std::optional<Archive>& archive) {
+  return find_or_add_replay_feed(channel, index, index, options_.max_replay_count, needs_references, archive);
 }
 
 Feed* FeedPool::get_lookahead_feed(const ChannelEntry& channel, BundleIndex index) {
@@ -76,11 +77,12 @@ Feed* FeedPool::get_lookahead_feed(const ChannelEntry& channel, BundleIndex inde
 }
 
 Feed* FeedPool::find_or_add_replay_feed(const ChannelEntry& channel, BundleIndex index,
-                                        BundleIndex first_index, size_t max_feed_count,
-                                        bool needs_references) {
+                                        BundleIndex first_index, size_t max_feed_count, bool needs_references,
+                                        const std::optional<Archive>& archive) {
   for (const auto& [key, route] : get_routes(channel.id)) {
     Feed& feed = *route->feed;
-    if (!feed.get_range() || !feed.get_range()->contains(index) || feed.get_error() || feed.is_replaced() ||
+    if (!feed.get_range() || !feed.get_range()->contains(index) || feed.get_error() ||
+        feed.get_archive() != archive || (feed.is_replaced() && !archive) ||
         (needs_references && !feed.includes_references()))
       continue;
     // A pending feed that starts before `first_index` is not shared: it may be refused as expired although
@@ -91,6 +93,7 @@ Feed* FeedPool::find_or_add_replay_feed(const ChannelEntry& channel, BundleIndex
   ++replay_feed_count_;
   return &add_feed(channel, BundleRange{first_index, first_index + replay_bundle_count}, [&](Feed& feed) {
     if (needs_references) feed.include_references();
+    if (archive) feed.read_archive(*archive);
   });
 }
 
@@ -174,6 +177,11 @@ Feed& FeedPool::add_feed(const ChannelEntry& channel, std::optional<BundleRange>
             .next_relay_check_time = now + links_.get_timing().get_operation_timeout(),
             .last_use_time = now});
   if (prepare_feed) prepare_feed(*route->feed);
+  if (const std::optional<Archive>& archive = route->feed->get_archive()) {
+    route->holders.emplace(archive->holders, now);
+    ask_holder(*route);
+    return *route->feed;
+  }
   const NodeEntry* parent = range ? nullptr : topology_.find_parent(channel.name);
   Link* parent_link = parent != nullptr ? &dial_relay(*parent) : nullptr;
   if (parent_link != nullptr && parent_link->is_up() && !parent_link->is_suspected()) {
@@ -241,6 +249,7 @@ void FeedPool::stop_following(Route& route) {
   route.probe.close(links_);
   close_subscription(route);
   if (std::exchange(route.is_tracking_leader, false)) leaders_.untrack_channel(route.feed->get_channel());
+  route.holders.reset();
   route.relay = route.awaited_relay = NodeId::none;
   route.relay_accept_deadline.reset();
 }
@@ -274,6 +283,7 @@ void FeedPool::close_subscription(Route& route) {
 }
 
 bool FeedPool::accept_generation(Route& route, const SubscribeAccepted& accepted) {
+  if (route.feed->get_archive()) return accept_archive(route, accepted);
   const ChannelId channel = route.feed->get_channel();
   const ChannelId generation = Generations(channel, accepted.cuts).get_latest();
   for (const auto& [key, other] : get_routes(channel)) {
@@ -291,7 +301,7 @@ void FeedPool::replace_feeds(const SubscribeAccepted& accepted) {
   std::vector<Route*> replaced_routes;
   for (const auto& [key, route] : get_routes(channel)) {
     const Feed& feed = *route->feed;
-    if (feed.get_cache() != nullptr && !feed.is_replaced() &&
+    if (feed.get_cache() != nullptr && !feed.is_replaced() && !feed.get_archive() &&
         feed.get_generations().get_latest() < accepted.cuts.back().generation)
       replaced_routes.push_back(route.get());
   }
@@ -312,6 +322,7 @@ void FeedPool::replace_feeds(const SubscribeAccepted& accepted) {
 
 void FeedPool::handle_close(Route& route, const Error& error) {
   route.link = LinkId::none;
+  if (route.holders) return ask_next_holder(route);
   if (route.relay != NodeId::none) return bypass_relay(route);
   if (error.code == ErrorCode::cursor_expired) return route.feed->fail_readers(error);
   leaders_.report_unavailable(route.feed->get_channel());
@@ -320,7 +331,9 @@ void FeedPool::handle_close(Route& route, const Error& error) {
 void FeedPool::handle_leader(ChannelId channel, Link& link) {
   for (const auto& [key, route] : get_routes(channel)) {
     discard_feed_if_stale(*route);
-    if (route->is_tracking_leader) open_subscription(*route, link);
+    if (!route->is_tracking_leader) continue;
+    if (std::exchange(route->holders, std::nullopt)) close_subscription(*route);
+    open_subscription(*route, link);
   }
 }
 
@@ -349,6 +362,7 @@ void FeedPool::maintain_feeds() {
       feed.fail_readers(
           {.code = ErrorCode::unavailable, .message = "the channel continues after a takeover"});
     feed.is_incomplete() ? maintain_relay(route) : stop_following(route);
+    if (feed.is_incomplete()) maintain_holder(route);
     report_audience(route);
     feed.evict_bundles(options_.cache_duration);
     feed.set_status(compute_status(route));
@@ -432,7 +446,7 @@ FeedStatus FeedPool::compute_status(const Route& route) const {
   const Timing& timing = links_.get_timing();
   const ChannelEntry* channel = directory_.find_channel(feed.get_channel());
   FeedStatus status;
-  if (channel == nullptr || !feed.is_incomplete()) return status;
+  if (channel == nullptr || !feed.is_incomplete() || feed.get_archive()) return status;
   const ChannelEntry* latest = directory_.find_channel_by_name(route.channel_name);
   status.is_abandoned = latest != nullptr && latest->id > channel->id &&
                         latest->state != ChannelState::starting && route.link == LinkId::none &&

@@ -7,6 +7,7 @@
 #include "adapters/links/node_clocks.h"
 #include "roles/edge/edge_topology.h"
 #include "roles/edge/feed.h"
+#include "roles/edge/holder_sequence.h"
 #include "roles/edge/relay_probe.h"
 
 namespace tracksplit {
@@ -35,8 +36,9 @@ class FeedPool {
   /// Creates the feed if necessary. `has_cursor` says that the caller resumes, so it needs old bundles too.
   Feed& get_live_feed(const ChannelEntry& channel, bool has_cursor);
   /// Returns a replay feed whose range contains `index`, or null at max_replay_count. With
-  /// `needs_references`, it includes them.
-  Feed* get_replay_feed(const ChannelEntry& channel, BundleIndex index, bool needs_references);
+  /// `needs_references`, it includes them. With `archive`, it reads that.
+  Feed* get_replay_feed(const ChannelEntry& channel, BundleIndex index, bool needs_references,
+                        const std::optional<Archive>& archive = {});
   /// Returns a replay feed for an `index` that the live feed has not reached yet. Null at half of
   /// max_replay_count, because the caller can wait for the live feed instead.
   Feed* get_lookahead_feed(const ChannelEntry& channel, BundleIndex index);
@@ -66,6 +68,8 @@ class FeedPool {
     NodeId awaited_relay = NodeId::none;
     RelayProbe probe;
     bool is_tracking_leader = false;
+    /// Set while the subscriptions go to these instead of a leader.
+    std::optional<HolderSequence> holders;
     /// The open subscription, if `link` is set.
     LinkId link = LinkId::none;
     uint64_t serial = 0;
@@ -93,7 +97,8 @@ class FeedPool {
   Feed& add_feed(const ChannelEntry& channel, std::optional<BundleRange> range,
                  const std::function<void(Feed&)>& prepare_feed = {});
   Feed* find_or_add_replay_feed(const ChannelEntry& channel, BundleIndex index, BundleIndex first_index,
-                                size_t max_feed_count, bool needs_references);
+                                size_t max_feed_count, bool needs_references,
+                                const std::optional<Archive>& archive = {});
   Route* find_live_route(ChannelId channel) const;
   Route* find_route(const Link& link, const StreamKey& stream) const;
 
@@ -113,6 +118,14 @@ class FeedPool {
   void handle_close(Route& route, const Error& error);
   void handle_leader(ChannelId channel, Link& link);
   void handle_leader_loss(ChannelId channel);
+
+  // feed_pool_holders.cpp
+  void maintain_holder(Route& route);
+  bool has_lost_quorum(const Feed& feed) const;
+  void ask_holder(Route& route);
+  void ask_next_holder(Route& route);
+  /// Returns false if the holder has another generation than the archive's feed.
+  bool accept_archive(Route& route, const SubscribeAccepted& accepted);
 
   void maintain_feeds();
   void discard_feed_if_stale(Route& route);

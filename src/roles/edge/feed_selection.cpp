@@ -55,6 +55,10 @@ std::variant<Feed*, Error> select_feed(ViewerContext& context, const Feed& curre
   if (is_in_range) return nullptr;
   if (Feed* replay_feed = context.feeds.get_replay_feed(*channel, next_bundle, needs_references))
     return replay_feed;
+  return make_replay_limit_error(context);
+}
+
+Error make_replay_limit_error(const ViewerContext& context) {
   return Error{
       .code = ErrorCode::capacity_exhausted,
       .message = fmt::format("this edge has reached max_replay_count={}", context.options.max_replay_count),

@@ -15,4 +15,6 @@ std::variant<Feed*, Error> select_feed(ViewerContext& context, const Feed& curre
                                        BundleIndex next_bundle, bool needs_references,
                                        ViewerProtocol protocol);
 
+Error make_replay_limit_error(const ViewerContext& context);
+
 }  // namespace tracksplit

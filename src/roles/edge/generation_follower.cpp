@@ -1,5 +1,7 @@
 #include "roles/edge/generation_follower.h"
 
+#include "roles/edge/archive_follower.h"
+
 #include <fmt/format.h>
 
 namespace tracksplit {
@@ -109,7 +111,8 @@ ReadResult end_packaged_generation(ViewerPosition& position, const Generations& 
 
 std::optional<ReadResult> follow_generation(ViewerPosition& position) {
   const Feed& feed = position.get_feed();
-  if (feed.is_replaced() && !can_read_replaced_feed(position)) return position.attach_to_live_feed();
+  if (feed.is_replaced() && !feed.get_archive() && !can_read_replaced_feed(position))
+    return position.attach_to_live_feed();
   const std::optional<size_t> output_index = position.find_output_index();
   if (!output_index || position.get_generation() == ChannelId::none) return std::nullopt;
   const Generations& generations = feed.get_generations();
@@ -130,8 +133,9 @@ std::optional<ReadResult> follow_generation(ViewerPosition& position) {
   if (!is_splicing && generations.contains(generation) &&
       position.get_next_bundle().value_or(0) < generations.get_shared_end(generation, *output_index))
     return std::nullopt;
-  return is_internal ? end_packaged_generation(position, generations)
-                     : splice_viewer(position, generations, *output_index);
+  if (is_internal) return end_packaged_generation(position, generations);
+  if (auto result = enter_archive(position)) return result;
+  return splice_viewer(position, generations, *output_index);
 }
 
 std::optional<ReadResult> skip_repeated_bundles(ViewerPosition& position) {
@@ -145,7 +149,7 @@ std::optional<ReadResult> skip_repeated_bundles(ViewerPosition& position) {
        position.set_next_bundle(++index)) {
     if (!splice.skip_bundle(*feed.get_cache(), output_index, index)) return std::nullopt;
   }
-  if (position.is_beyond_range()) return ReadAgain{};
+  if (position.is_beyond_range() || (feed.get_archive() && feed.is_replaced())) return ReadAgain{};
   // Only an accepted viewer is told of these states.
   if (feed.is_ended() || !feed.get_suspension_reason().empty()) return std::nullopt;
   return AwaitFeed{};

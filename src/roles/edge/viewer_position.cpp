@@ -96,7 +96,7 @@ void ViewerPosition::detach_from_feed() {
 }
 
 std::optional<ReadResult> ViewerPosition::select_next_feed() {
-  if (!next_bundle_) return std::nullopt;
+  if (!next_bundle_ || feed_->get_archive()) return std::nullopt;
   const bool has_left_live_feed = !feed_->get_range() && !can_read_live(*feed_, *next_bundle_, false);
   if (has_left_live_feed && is_streaming() && writer_.is_blocked() && !request_.pin_incarnation &&
       get_feed_age() >= catch_up_timeout)

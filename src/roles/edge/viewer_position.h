@@ -47,7 +47,11 @@ class ViewerPosition {
   bool change_splice_start();
   /// Returns ReadAgain or an Error.
   ReadResult attach_to_live_feed();
+  void attach_to_feed(Feed& feed);
   void detach_from_feed();
+  /// No holder has a further bundle of the viewer's generation.
+  void mark_archive_read() { read_archive_generation_ = generation_; }
+  bool has_read_archive() const { return generation_ <= read_archive_generation_; }
   /// Moves to the live or a replay feed if that has the next bundle. Requires a cache.
   std::optional<ReadResult> select_next_feed();
   /// Sends WatchAccepted once the first bundle is known. Requires a cache.
@@ -94,7 +98,6 @@ class ViewerPosition {
   Error make_too_slow_error() const;
 
  private:
-  void attach_to_feed(Feed& feed);
   void choose_first_bundle();
   ChannelId choose_generation() const;
 
@@ -113,6 +116,7 @@ class ViewerPosition {
   BundleRange margin_;
   ChannelId channel_ = ChannelId::none;
   ChannelId generation_ = ChannelId::none;
+  ChannelId read_archive_generation_ = ChannelId::none;
   Instant attach_time_;
   State state_ = State::starting;
 };

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "roles/edge/archive_follower.h"
 #include "roles/edge/generation_follower.h"
 
 namespace tracksplit {
@@ -96,7 +97,8 @@ ReadResult read_cache(ViewerPosition& position, bool can_switch) {
 ReadResult read_feeds(ViewerPosition& position, SwitchAdvisor& advisor, bool can_switch) {
   ReadResult result = ReadAgain{};
   while (std::holds_alternative<ReadAgain>(result)) {
-    std::optional<ReadResult> verdict = check_feed_error(position);
+    std::optional<ReadResult> verdict = follow_archive(position);
+    if (!verdict) verdict = check_feed_error(position);
     if (!verdict) verdict = check_route(position, advisor, can_switch);
     if (!verdict && position.get_feed().get_cache() != nullptr) verdict = read_cache(position, can_switch);
     result = std::move(verdict).value_or(AwaitFeed{});

@@ -28,7 +28,7 @@ ChannelScheduler::ChannelScheduler(ReplicaContext& replica_context, LeaseContext
       })) {
   for (StoredReplica& stored : replica_context_.store.take_stored_replicas()) {
     if (ReplicaArchive::is_archive_id(stored.channel)) {
-      replica_context_.archive.restore_replica(stored.channel, runtime_.now() + stored.config.retention);
+      replica_context_.archive.restore_replica(ReplicaLog(std::move(stored)).summarize_log(), runtime_.now());
     } else {
       add_channel(std::move(stored));
     }
@@ -68,10 +68,9 @@ void ChannelScheduler::remove_channel(ChannelId id) {
 }
 
 void ChannelScheduler::archive_channel(ChannelId id) {
-  const ReplicaLog& log = find_slot(id)->channel.get_replica().get_log();
-  const Instant expiry_time = runtime_.now() + log.get_config().retention;
+  LogSummary log = find_slot(id)->channel.get_replica().get_log().summarize_log();
   erase_slot(id);
-  replica_context_.archive.add_replica(id, expiry_time);
+  replica_context_.archive.add_replica(std::move(log), runtime_.now());
 }
 
 HostedChannel* ChannelScheduler::find_channel_for_update(ChannelId id) {

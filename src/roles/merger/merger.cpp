@@ -9,6 +9,7 @@
 #include "protocol/peer/reachability_messages.h"
 #include "roles/merger/channel_status.h"
 #include "roles/merger/drain_policy.h"
+#include "roles/merger/holder_readers.h"
 #include "roles/merger/lag_announcer.h"
 #include "roles/merger/message_batch.h"
 #include "roles/merger/reachability.h"
@@ -148,6 +149,7 @@ class Merger::Impl {
     video_pool_.handle_tick(!channels_.get_slots().empty());
     audio_pool_.handle_tick(!channels_.get_slots().empty());
     peers_.check_links();
+    holder_readers_.send_bundles();
     const Reachability::Verdict verdict = reachability_.check_links();
     replica_context_.environment.cut_off_mask = verdict.cut_off_mask;
     replica_context_.environment.suspected_cut_off_mask = verdict.suspected_cut_off_mask;
@@ -258,6 +260,7 @@ class Merger::Impl {
     ProcessorPool* pool = find_pool(link);
     if (pool != nullptr) pool->handle_link_down(link.get_peer(), loss);
     if (loss == LinkLoss::closed) {
+      holder_readers_.close(link, std::nullopt);
       std::erase_if(leader_watches_, [&](const auto& watch) { return watch.second == link.get_id(); });
     }
     for (auto& [id, slot] : channels_.get_slots()) {
@@ -294,10 +297,11 @@ class Merger::Impl {
               frame, [&](auto message) { handle_lease(link.get_peer(), std::move(message)); }) ||
           dispatch_frame<ProcessorLoad>(frame, [&](auto load) { pool->handle_load(link.get_peer(), load); });
     } else {
-      is_known = dispatch_frame<OpenInput, ReplayOffer, ReplayUnit, ReplayEnd, IngestSealed, SuspendInput,
-                                InputDeferred, IngestClock, MergerCutoff, EndInput, Subscribe, ReportAudience,
-                                CloseStream, WatchLeader, UnwatchLeader, InputCue, ReplayCues, PayloadReply>(
-          frame, [&](auto message) { handle_stream(link, std::move(message)); });
+      is_known =
+          dispatch_frame<OpenInput, ReplayOffer, ReplayUnit, ReplayEnd, IngestSealed, SuspendInput,
+                         InputDeferred, IngestClock, MergerCutoff, EndInput, Subscribe, ReportAudience,
+                         CloseStream, WatchLeader, UnwatchLeader, InputCue, ReplayCues, PayloadReply,
+                         ReadHolder>(frame, [&](auto message) { handle_stream(link, std::move(message)); });
     }
     if (!is_known && !directory_.serve_cached_view(link, frame)) link.handle_unknown_frame(frame);
   }
@@ -354,12 +358,20 @@ class Merger::Impl {
     outputs != nullptr ? outputs->open(link, message) : refuse_stream(link, message.stream);
   }
 
+  void handle_stream(Link& link, const ReadHolder& message) { holder_readers_.open(link, message); }
+
+  const ReplicaLog* find_log(ChannelId id) {
+    const auto* slot = channels_.find_slot(id);
+    return slot == nullptr ? nullptr : &slot->channel.get_replica().get_log();
+  }
+
   void handle_stream(Link& link, const ReportAudience& message) {
     if (OutputStreams* outputs = find_outputs_for_update(message.stream.channel))
       outputs->handle_audience(link, message);
   }
 
   void handle_stream(Link& link, const CloseStream& message) {
+    holder_readers_.close(link, message.stream);
     if (ChannelLeader* leader = channels_.find_leader_for_update(message.stream.channel))
       leader->get_input().close(link, message.stream);
     if (OutputStreams* outputs = find_outputs_for_update(message.stream.channel))
@@ -452,6 +464,7 @@ class Merger::Impl {
 
   ChannelScheduler channels_;
   MessageBatch batch_;
+  HolderReaders holder_readers_{replica_context_, [this](ChannelId id) { return find_log(id); }};
   std::set<std::pair<ChannelId, LinkId>> leader_watches_;
   uint64_t leadership_count_ = 0;
   Instant history_copy_end_time_;

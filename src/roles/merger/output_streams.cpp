@@ -99,7 +99,7 @@ bool OutputStreams::update_join_point(Subscription& subscription) const {
   return !point.awaits_history;
 }
 
-void OutputStreams::open(Link& link, const Subscribe& request) {
+void OutputStreams::open(Link& link, const Subscribe& request, SourceTime end_timestamp) {
   const auto [first_bundle, awaits_history] =
       request.first_bundle ? JoinPoint{*request.first_bundle, request.starts_at_join_point}
                            : find_delayed_join_point();
@@ -107,6 +107,7 @@ void OutputStreams::open(Link& link, const Subscribe& request) {
       {.link = &link,
        .stream = request.stream,
        .end_bundle = request.end_bundle.value_or(std::numeric_limits<BundleIndex>::max()),
+       .end_timestamp = end_timestamp,
        .next_video = first_bundle,
        .next_audio = std::vector(log_.get_config().outputs.size(), first_bundle),
        .is_start_optional = !request.first_bundle,
@@ -200,6 +201,8 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
     link.send(AudioPartOf<const BundleAudio*>{subscription.stream, audio->bundle, audio->output_index,
                                               &audio->audio});
   } else if (const auto* video = std::get_if<VideoRelease>(&release)) {
+    if (video->timestamp >= subscription.end_timestamp)
+      subscription.end_bundle = std::min(subscription.end_bundle, video->bundle);
     const bool is_deferred = has_deferred_frame(*video, deferred_frames_);
     if (is_deferred && subscription.payloads == nullptr && video->bundle >= subscription.next_video &&
         video->bundle < subscription.end_bundle) {

@@ -38,13 +38,17 @@ class OutputStreams {
   /// Sends OutputSuspension to the subscriptions for which `reason` is news.
   void announce_suspension(const std::string& reason);
 
-  void open(Link& link, const Subscribe& request);
+  /// The subscription gets no bundle from `end_timestamp` on.
+  void open(Link& link, const Subscribe& request, SourceTime end_timestamp = SourceTime::max());
   void close(const Link& link, const StreamKey& stream);
   void close_all(const Link& link);
   void handle_audience(const Link& link, const ReportAudience& report);
   uint32_t count_viewers() const;
   /// Some subscriber may lack bundles that were released a while ago.
   bool has_lagging_subscriber() const;
+  bool has_replaying_subscriber() const {
+    return !std::ranges::all_of(subscriptions_, &Subscription::is_live);
+  }
   size_t size() const { return subscriptions_.size(); }
   void prefetch_members() const { prefetch_elements(subscriptions_); }
 
@@ -53,6 +57,7 @@ class OutputStreams {
     Link* link = nullptr;
     StreamKey stream;
     BundleIndex end_bundle = 0;
+    SourceTime end_timestamp;
     /// The next bundle to send: its video part, and its audio part for each output.
     BundleIndex next_video = 0;
     std::vector<BundleIndex> next_audio;

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "adapters/directory/directory.h"
-#include "channel/replication/log_store.h"
+#include "channel/replication/replica_log.h"
 
 namespace tracksplit {
 
@@ -15,17 +15,24 @@ class ReplicaArchive {
   explicit ReplicaArchive(LogStore& store) : store_(store) {}
 
   static bool is_archive_id(ChannelId id);
-  /// Moves the store's replica of `channel` to the archive.
-  void add_replica(ChannelId channel, Instant expiry_time);
+  /// Moves the store's replica to the archive, for one retention time.
+  void add_replica(LogSummary log, Instant now);
   /// For a replica that an earlier process has archived.
-  void restore_replica(ChannelId archive_id, Instant expiry_time) { expiry_times_[archive_id] = expiry_time; }
+  void restore_replica(LogSummary log, Instant now);
+  /// The results expire when their replicas are removed.
+  std::vector<std::weak_ptr<const LogSummary>> list_replicas(ChannelId channel) const;
   /// Removes the replicas that have expired or whose channel is removed, and all if live logs need the space.
   void remove_expired_replicas(const Directory& directory, Instant now);
-  size_t get_replica_count() const { return expiry_times_.size(); }
+  size_t get_replica_count() const { return replicas_.size(); }
 
  private:
+  struct Replica {
+    std::shared_ptr<const LogSummary> log;
+    Instant expiry_time;
+  };
+
   LogStore& store_;
-  std::map<ChannelId, Instant> expiry_times_;
+  std::map<ChannelId, Replica> replicas_;
 };
 
 }  // namespace tracksplit

@@ -21,9 +21,8 @@ void ReplicaDriver::apply_effects() {
   effects.messages.clear();
   if (std::exchange(effects.expects_reads, false)) context_.store.expect_reads();
   for (const NodeId peer : std::exchange(effects.awaited_followers, {})) context_.peers.probe_backlog(peer);
-  log_.submit_writes([this] {
-    context_.archive.add_replica(log_.get_channel(), context_.runtime.now() + log_.get_config().retention);
-  });
+  log_.submit_writes(
+      [this](const LogSummary& log) { context_.archive.add_replica(log, context_.runtime.now()); });
   context_.load_meter.record_write(context_.environment.now, log_.get_last_ticket());
   if (effects.reads.empty()) return;
   for (const LogRead& read : std::exchange(effects.reads, {})) {

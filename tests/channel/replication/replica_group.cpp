@@ -264,7 +264,7 @@ bool ReplicaGroup::sync_writes(Node& node) {
   auto& entries = node.synced_entries;
   node.log->take_writes([&](const LogWrite& write) {
     ++node.synced_write_count;
-    if (write.is_reset) entries.clear();
+    if (write.discarded_log != nullptr) entries.clear();
     if (write.state == nullptr) {
       entries.erase(entries.lower_bound(write.first_index), entries.end());
     } else {

@@ -194,7 +194,7 @@ TEST_F(ReplicaLogTest, LaterGenerationOverwritesNoEntryBeforeTheOwnerHasMovedThe
   EXPECT_FALSE(log.merge_suffix(conflict, 1));
   EXPECT_EQ(log.get_last_index(), LogIndex{});
 
-  log.submit_writes([this] { store.rename_replica(ChannelId{1}, ChannelId{2}); });
+  log.submit_writes([this](const LogSummary&) { store.rename_replica(ChannelId{1}, ChannelId{2}); });
   sync();
   EXPECT_TRUE(disk.replicas.at(ChannelId{1}).entries.empty());
   EXPECT_EQ(disk.replicas.at(ChannelId{2}).entries.size(), 5);

@@ -1,4 +1,3 @@
-#include "known_issues/expected_failure.h"
 #include "protocol/peer/control_messages.h"
 #include "simulation/checks/scripted_run.h"
 
@@ -100,8 +99,6 @@ TEST_F(SurvivingCopyTest, EndedShowIsServedWhileOnlyOneMergerRuns) {
   ASSERT_EQ(read_output().bundle_count, count_live_bundles());
   run_for(9s);
   ASSERT_EQ(find_entry(), nullptr);
-  EXPECT_KNOWN_ISSUE(reading.bundle_count == 0 && !reading.is_finished)
-      << "the viewer waits for a second merger";
   EXPECT_EQ(reading.bundle_count, count_live_bundles());
   EXPECT_TRUE(reading.is_finished && !reading.error);
 }
@@ -134,9 +131,43 @@ TEST_F(SurvivingCopyTest, HistoryIsReadableAfterThreePausedMergersReturn) {
   restart_edges();
   const Reading reading = read_output();
   ASSERT_FALSE(reading.sequences.empty());
-  ASSERT_EQ(reading.has_loss, reading.sequences.front() > 0);
-  EXPECT_KNOWN_ISSUE(reading.has_loss) << "the history on the returned mergers is announced as lost";
+  EXPECT_FALSE(reading.has_loss);
   expect_complete_log();
+}
+
+TEST_F(SurvivingCopyTest, HistoryOfTwoLostLogsIsReadableAfterTheirMergersRestart) {
+  plan.cluster.node_counts[Role::merger] = 6;
+  start_run();
+  for (size_t takeover_count = 1; takeover_count <= 2; ++takeover_count) {
+    run_for(2 * min_replay_duration);
+    const std::vector<SimulatedNode*> replicas = list_replicas();
+    for (SimulatedNode* merger : replicas) SimulatedCluster::kill_node(*merger);
+    run_for(3s);
+    expect_takeovers(takeover_count);
+    for (SimulatedNode* merger : replicas) get_cluster().start_node(*merger);
+  }
+  run_for(3s);
+  for (SimulatedNode* merger : get_cluster().list_nodes(Role::merger)) {
+    SimulatedCluster::kill_node(*merger);
+    get_cluster().start_node(*merger);
+    run_for(1s);
+  }
+  restart_edges();
+  expect_complete_log();
+  EXPECT_FALSE(read_output().has_loss);
+  finish_run();
+}
+
+TEST_F(SurvivingCopyTest, ReaderIsToldOfTheLossWhileTheFormerHoldersAreAway) {
+  plan.cluster.node_counts[Role::merger] = 6;
+  start_run();
+  run_for(2 * min_replay_duration);
+  for (SimulatedNode* merger : list_replicas()) merger->host.pause();
+  run_for(700ms);
+  const Reading reading = read_output();
+  ASSERT_FALSE(reading.sequences.empty());
+  EXPECT_GT(reading.sequences.front(), 0);
+  EXPECT_TRUE(reading.has_loss);
 }
 
 TEST_F(SurvivingCopyTest, ViewersGetTheirReferencesIfTheJoinPointBeforeACutHasExpired) {
@@ -190,7 +221,6 @@ TEST_P(LiveSurvivingCopyTest, MajorityReturnsWithoutACoordinatorIfThereIsNoSpare
   for (SimulatedNode* coordinator : get_cluster().list_nodes(Role::coordinator)) coordinator->host.resume();
   run_for(5s);
   finish_run();
-  EXPECT_KNOWN_ISSUE(reading.bundle_count == 0) << "the viewer waits for a second merger";
   EXPECT_GE(reading.bundle_count, live_bundle_count - 2);
 }
 

@@ -41,6 +41,10 @@ void ChannelWorkload::add_live_viewer() {
     add_viewer(simulation_.get_random().draw_index(get_config().outputs.size()), std::nullopt);
 }
 
+void ChannelWorkload::add_late_reader() {
+  if (incarnations_.size() == 1) add_viewer(0, Cursor{current_incarnation_, 0});
+}
+
 void ChannelWorkload::restart_publisher() {
   if (!generator_) return;
   generator_.reset();

@@ -84,6 +84,8 @@ class ChannelWorkload {
   SourceGenerator& get_generator() { return generator_.value(); }
 
   void add_live_viewer();
+  /// It reads the broadcast from its first bundle.
+  void add_late_reader();
   /// A further pinned viewer, which reads the first output of the current incarnation from its first bundle.
   void add_recording_viewer() { add_viewer(0, Cursor{current_incarnation_, 0}); }
   /// Like an encoder that restarts: a new session begins at its first timestamp and at sequence zero.

@@ -123,6 +123,8 @@ void ClusterRun::finish_channels() {
     if (!violations_.empty()) return;
     if (plan_.profile == FaultProfile::processors) check_processor_isolation(workload);
     if (plan_.forbids_stalls) check_stalls(workload);
+    // It gets the lost units from their former holders, if those have them.
+    if (workload.count_lost_units() > 0) workload.add_late_reader();
     spdlog::info("ending the stream: name={}", workload.get_config().request.name);
     workload.end_stream();
   }

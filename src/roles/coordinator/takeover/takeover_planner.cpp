@@ -13,6 +13,9 @@ namespace {
 /// Replicas repeat their reports, and withdraw them without a message.
 constexpr Duration report_lifetime = 3 * load_report_interval;
 
+/// Bounds the size of an entry.
+constexpr size_t max_archived_generation_count = 16;
+
 /// An ingest repeats its request less often as the stall lasts.
 Duration get_lifetime(const RequestTakeover& request) {
   return default_timing.silence_timeout + request.stall_time / 4;
@@ -195,6 +198,7 @@ void TakeoverPlanner::add_generation(ChannelEntry channel, LogOutage& outage, st
                        (is_takeover_pending(channel) && channel.generations.back().is_log_behind)};
   for (const NodeId voter : voters) generation.voters.push_back({voter, view.find_node(voter)->boot_id});
   std::vector<NodeId> retiring = list_remaining_holders(channel, view.get_nodes());
+  generation.former_holders = retiring;
   std::ranges::copy_if(retiring, std::back_inserter(generation.silent_mergers),
                        [this](NodeId merger) { return probe_.has_failed(merger); });
   std::erase_if(retiring, [&](NodeId merger) { return contains_node(voters, merger); });
@@ -228,8 +232,15 @@ void TakeoverPlanner::add_generation(ChannelEntry channel, LogOutage& outage, st
 
 void TakeoverPlanner::establish_generation(ChannelEntry channel, bool is_lossless) {
   // Edges need the ids of all generations, for their viewers' cursors.
-  for (GenerationEntry& replaced : std::span(channel.generations).first(channel.generations.size() - 1))
-    replaced = {.id = replaced.id, .term = replaced.term, .is_established = replaced.is_established};
+  for (size_t later_count = channel.generations.size(); GenerationEntry & replaced : channel.generations) {
+    if (--later_count == 0) break;
+    if (later_count >= max_archived_generation_count) replaced.former_holders.clear();
+    replaced = {.id = replaced.id,
+                .term = replaced.term,
+                .is_established = replaced.is_established,
+                .former_holders = replaced.former_holders,
+                .loss_end = replaced.loss_end};
+  }
   channel.generations.back().is_established = true;
   if (!is_lossless) ++counters_.cut_takeover_count;
   state_.record_event(make_channel_event(
@@ -261,6 +272,7 @@ void TakeoverPlanner::announce_losses(const ChannelEntry& channel, const std::ve
   if (end == channel.announced_loss_end) return;
   ChannelEntry updated = channel;
   updated.announced_loss_end = end;
+  if (!updated.generations.empty()) updated.generations.back().loss_end = end;
   state_.put_channel(std::move(updated));
 }
 
