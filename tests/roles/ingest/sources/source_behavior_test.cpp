@@ -72,8 +72,12 @@ struct Encoder {
   PeriodicTimer timer;
 };
 
+/// Of the ingest that knows the most channels, since each knows only those of its publishers.
 const Directory& get_directory(SimulatedCluster& cluster) {
-  return *cluster.list_nodes(Role::ingest).front()->process->directory;
+  const auto count_channels = [](const SimulatedNode* node) {
+    return node->process == nullptr ? 0 : node->process->directory->get_channels().size();
+  };
+  return *std::ranges::max(cluster.list_nodes(Role::ingest), {}, count_channels)->process->directory;
 }
 
 struct Recording {
@@ -324,7 +328,7 @@ TEST_F(SourceBehaviorTest, BacklogSlowsOnlyItsOwnPublisher) {
 TEST_F(SourceBehaviorTest, LogWithoutQuorumIsTakenOver) {
   simulation.run_for(3s);
   const ChannelId first_incarnation = encoder->incarnation;
-  const Directory& directory = *cluster.list_nodes(Role::ingest).front()->process->directory;
+  const Directory& directory = get_directory(cluster);
   const std::vector<NodeId> replicas = directory.find_channel(first_incarnation)->replicas;
   for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*cluster.find_node(replicas[index]));
   simulation.run_for(15s);
@@ -338,7 +342,7 @@ TEST_F(SourceBehaviorTest, VideoThatStopsJustBeforeALostQuorumDoesNotStallTheAud
   encoder->is_silent.video = true;
   simulation.run_for(70ms);
   const ChannelId first_incarnation = encoder->incarnation;
-  const Directory& directory = *cluster.list_nodes(Role::ingest).front()->process->directory;
+  const Directory& directory = get_directory(cluster);
   const std::vector<NodeId> replicas = directory.find_channel(first_incarnation)->replicas;
   for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*cluster.find_node(replicas[index]));
   recording->max_gap = {};
@@ -352,7 +356,7 @@ TEST_F(SourceBehaviorTest, PausedVideoDoesNotDelayTheAudioAfterATakeover) {
   encoder->is_silent.video = true;
   simulation.run_for(4s);
   const ChannelId first_incarnation = encoder->incarnation;
-  const Directory& directory = *cluster.list_nodes(Role::ingest).front()->process->directory;
+  const Directory& directory = get_directory(cluster);
   const std::vector<NodeId> replicas = directory.find_channel(first_incarnation)->replicas;
   for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*cluster.find_node(replicas[index]));
   recording->max_gap = {};
@@ -372,7 +376,7 @@ class SilenceDuringLagTest : public SourceBehaviorTest {
   /// acknowledged units that the viewer lacks.
   size_t count_skipped_units(Duration lag_duration) {
     const ChannelId first_incarnation = encoder->incarnation;
-    const Directory& directory = *cluster.list_nodes(Role::ingest).front()->process->directory;
+    const Directory& directory = get_directory(cluster);
     const std::vector<NodeId> replicas = directory.find_channel(first_incarnation)->replicas;
     // A spare merger that reached the leader would replace the lagging replica.
     for (const size_t index : {0, 1}) {
