@@ -15,6 +15,9 @@ class WriteIntervalController {
   void maximize_interval() { change_interval(options_.max_adaptive_write_interval); }
 
  private:
+  /// Of the latest attempt at a shorter interval.
+  enum class ProbeState : uint8_t { none, running, failed };
+
   void adjust_interval();
   void increase_interval(Duration increase);
   void change_interval(Duration change);
@@ -26,7 +29,7 @@ class WriteIntervalController {
   Instant last_unsaturated_time_;
   /// How long an interval is kept before a shorter one is tried.
   Duration probe_delay_;
-  bool is_probing_ = false;
+  ProbeState probe_state_ = ProbeState::none;
   PeriodicTimer timer_;
 };
 

@@ -43,6 +43,19 @@ TEST_F(WriteIntervalControllerTest, IntervalReturnsToZeroAlthoughOtherWorkKeepsT
   EXPECT_EQ(run_at_utilization(0.6F, 2s), 0us);
 }
 
+TEST_F(WriteIntervalControllerTest, IntervalStaysWhileTheShorterOneCannotFit) {
+  EXPECT_EQ(run_at_utilization(1, 5s), 70ms);
+  EXPECT_EQ(run_at_utilization(0.7F, 1s), 35ms);
+  for (int sample = 0; sample < 300; ++sample) ASSERT_EQ(run_at_utilization(0.7F, 100ms), 35ms);
+}
+
+TEST_F(WriteIntervalControllerTest, FailedProbeReturnsToThePreviousInterval) {
+  EXPECT_EQ(run_at_utilization(1, 5s), 70ms);
+  EXPECT_EQ(run_at_utilization(0.6F, 1200ms), 0us);
+  EXPECT_EQ(run_at_utilization(1, 400ms, 30ms), 35ms);
+  EXPECT_EQ(run_at_utilization(1, 400ms, 30ms), 70ms);
+}
+
 TEST_F(WriteIntervalControllerTest, LastingOverloadIsProbedRarely) {
   int saturated_sample_count = 0;
   for (int sample = 0; sample < 600; ++sample) {
