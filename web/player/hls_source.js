@@ -1,17 +1,16 @@
 // Plays a channel's HLS: with hls.js, or natively in a browser without MSE.
 
-import { CueList, parseCueRange } from './cue_list.js';
 import { handleFatalErrors } from './hls_continuity.js';
 import { adaptLatency, getLatencyOptions, makePlaylistLoader, measureRoundTrip } from './hls_latency.js';
+import { HlsPlayback, loadHlsClass } from './hls_playback.js';
 import { HlsReplays } from './hls_replays.js';
-import { OVERLAY_TEXTS_UUID, OverlayTexts } from './overlay_texts.js';
 import { ReplayGate } from './replay_gate.js';
 import { getRetryDelayMs } from './retry_policy.js';
 import { SegmentPrefetcher } from './segment_prefetcher.js';
 import { getTokenProblem, makeChannelUrl, MediaSourceClass, MIN_SEEK_DISTANCE_S, RETRY_DELAY_MS } from './source.js';
 
 /**
- * @import { default as Hls, DateRange, FragParsedData, LevelDetails } from 'hls.js'
+ * @import { DateRange, FragParsedData, LevelDetails } from 'hls.js'
  * @import { EdgeList } from './edge_list.js'
  * @import { HlsPosition } from './hls_continuity.js'
  * @import { Language, Problem, Settings, Source, SourceListener } from './source.js'
@@ -24,11 +23,6 @@ const POLL_TIMEOUT_MS = 10_000;
 const MAX_LIVE_LATENCY_S = 8;
 // The longest wait for an ended playlist's last frames while the next incarnation is live.
 const MAX_PLAYOUT_MS = 2000;
-
-/** @param {{name: string}} track */
-function getOutputName(track) {
-  return track.name.split(' ')[0];
-}
 
 /** Each playlist lists the ranges of all renditions. @param {DateRange} range @param {string} playlistUrl */
 function isOfRendition({ attr }, playlistUrl) {
@@ -48,14 +42,7 @@ function keepSegmentPartial({ frag, part }, playlist) {
 }
 
 /** @implements {Source} */
-export class HlsSource {
-  /** @type {Language[]} */
-  languages = [];
-  /** @type {Hls | null} */
-  hls = null;
-  overlayTexts = new OverlayTexts();
-  cues = Object.assign(new CueList(), { timeOffset: NaN });
-
+export class HlsSource extends HlsPlayback {
   #video;
   #settings;
   #listener;
@@ -78,6 +65,7 @@ export class HlsSource {
    * @param {HlsPosition} position
    */
   constructor(video, settings, edges, listener, position) {
+    super(settings, listener);
     this.#position = position;
     this.#video = video;
     this.#settings = settings;
@@ -100,16 +88,8 @@ export class HlsSource {
     }
   }
 
-  get language() {
-    return this.languages[this.hls?.audioTrack ?? -1]?.name;
-  }
-
   get edgeAddress() {
     return this.#address;
-  }
-
-  get rendition() {
-    return this.hls && this.hls.currentLevel >= 0 ? this.hls.levels.length - 1 - this.hls.currentLevel : undefined;
   }
 
   get delayMs() {
@@ -118,11 +98,6 @@ export class HlsSource {
 
   get isBehind() {
     return !!this.hls && this.hls.latency > Math.min(this.hls.maxLatency, MAX_LIVE_LATENCY_S);
-  }
-
-  // The element itself reports that it waits.
-  get isStalled() {
-    return false;
   }
 
   get #playlistUrl() {
@@ -145,12 +120,17 @@ export class HlsSource {
   }
 
   applySettings() {
-    if (!this.hls) return;
-    if (this.#choosePlaylistName() !== this.#playlistName) return this.#listener.onRestart();
-    const index = this.languages.findIndex(({ name }) => name === this.#settings.language);
-    if (index >= 0 && index !== this.hls.audioTrack) this.hls.audioTrack = index;
-    this.hls.subtitleTrack = this.#settings.showsCaptions ? this.#findCaptionIndex(this.hls) : -1;
-    this.#listener.onChange();
+    if (this.hls && this.#choosePlaylistName() !== this.#playlistName) this.#listener.onRestart();
+    else super.applySettings();
+  }
+
+  /** @protected @param {Language[]} languages */
+  setLanguages(languages) {
+    const otherNames = this.#position.delayedLanguages.filter((name) => !languages.some((each) => each.name === name));
+    this.languages = [...languages, ...otherNames.map((name) => ({ name, spokenLanguage: name }))];
+    // hls.js cannot be destroyed within its own event.
+    if (this.#choosePlaylistName() === this.#playlistName) this.applySettings();
+    else setTimeout(() => this.applySettings());
   }
 
   stopLoading() {
@@ -169,12 +149,8 @@ export class HlsSource {
   }
 
   #destroyHls() {
-    const { hls } = this;
-    this.hls = null;
-    if (hls) this.#position.savePosition(hls, this.#video, this.#playlists.video);
-    // Chromium keeps drawing a cue that is removed after its media.
-    if (hls) hls.subtitleTrack = -1;
-    hls?.destroy();
+    if (this.hls) this.#position.savePosition(this.hls, this.#video, this.#playlists.video);
+    this.destroyHls();
   }
 
   /** Restarts at another edge if this one does not answer. */
@@ -207,12 +183,9 @@ export class HlsSource {
   }
 
   async #attachHls() {
-    const [roundTrip] = await Promise.all([
-      measureRoundTrip(makeChannelUrl(this.#settings, 'access', this.#address)),
-      import(new URL('hls.min.js', import.meta.url).href)]);
+    const [roundTrip, HlsClass] = await Promise.all([
+      measureRoundTrip(makeChannelUrl(this.#settings, 'access', this.#address)), loadHlsClass()]);
     if (this.#loading.signal.aborted) return;
-    /** @type {typeof Hls} */
-    const HlsClass = Reflect.get(globalThis, 'Hls');
     const { Events } = HlsClass;
     const hls = (this.hls = new HlsClass({
       backBufferLength: 30, liveSyncOnStallIncrease: 0, maxLiveSyncPlaybackRate: 1.1, ...getLatencyOptions(roundTrip, 0),
@@ -225,44 +198,17 @@ export class HlsSource {
     hls.on(Events.MANIFEST_LOADED, (_, { sessionData }) => {
       this.#position.delayedLanguages = sessionData?.['tracksplit.delayed-languages']?.VALUE.split(',') ?? [];
     });
-    hls.on(Events.AUDIO_TRACKS_UPDATED, (_, { audioTracks }) => {
-      this.languages = audioTracks.map((track) => ({ name: getOutputName(track), spokenLanguage: track.lang }));
-      const otherNames = this.#position.delayedLanguages.filter((name) => !this.languages.some((each) => each.name === name));
-      this.languages.push(...otherNames.map((name) => ({ name, spokenLanguage: name })));
-      // hls.js cannot be destroyed within its own event.
-      if (this.#choosePlaylistName() === this.#playlistName) this.applySettings();
-      else setTimeout(() => this.applySettings());
-    });
-    // hls.js applies its own default after this event. Later switches come from the video element's menu.
-    hls.on(Events.SUBTITLE_TRACKS_UPDATED, () => setTimeout(() => {
-      this.applySettings();
-      this.hls?.on(Events.SUBTITLE_TRACK_SWITCH, (_, { id }) => {
-        if (this.hls && (id >= 0 || this.#findCaptionIndex(hls) >= 0)) this.#settings.showsCaptions = id >= 0;
-        this.#listener.onChange();
-      });
-    }));
-    hls.on(Events.AUDIO_TRACK_SWITCHING, () => this.#listener.onChange());
+    this.followTracks(hls, HlsClass);
     hls.on(Events.AUDIO_TRACK_LOADED, (_, { details }) => { this.#playlists.audio = details; });
     // The video element never ends if the last part is a gap, so the wait starts when the playlist ends.
     hls.on(Events.LEVEL_LOADED, (_, { details }) => {
       this.#playlists.video = details;
       this.#hasBeenLive ||= details.live;
-      for (const range of Object.values(details.dateRanges ?? {})) {
-        if (range?.class === 'tracksplit.cue' && !this.cues.hasCue(range.attr['X-CUE-ID'])) this.cues.addCue(parseCueRange(range.attr));
-      }
       if (!details.live) this.#pollForStream(hls.levels.map(({ uri }) => uri));
-    });
-    hls.on(Events.INIT_PTS_FOUND, (_, { id, initPTS, timescale }) => {
-      if (id === 'main') this.cues.timeOffset = initPTS / timescale;
     });
     hls.once(Events.LEVEL_UPDATED, (_, { details }) => this.#position.restorePosition(hls, this.#video, details, this.#loading.signal));
     hls.on(Events.FRAG_PARSED, (_, data) =>
       keepSegmentPartial(data, this.#playlists[data.frag.type === 'audio' ? 'audio' : 'video']));
-    hls.on(Events.FRAG_PARSING_USERDATA, (_, { samples }) => {
-      for (const { uuid, pts, userDataBytes } of samples) {
-        if (uuid === OVERLAY_TEXTS_UUID && userDataBytes) this.overlayTexts.addMessage(pts, userDataBytes);
-      }
-    });
     this.#replays.interceptAppends(hls, HlsClass, this.#video, () => this.#replayGate.checkPosition());
     hls.on(Events.ERROR, (_, { type }) => {
       if (type === HlsClass.ErrorTypes.NETWORK_ERROR) this.#checkEdge();
@@ -286,7 +232,8 @@ export class HlsSource {
       if (signal.aborted) return;
       if (!response) this.#checkEdge();
       if (response?.status === 503) this.#tryOtherEdge(attempt);
-      const playlistUrl = response?.ok && new URL(text.trim().split('\n').pop() ?? '', response.url).href;
+      const isReplay = text.includes('tracksplit.replay');
+      const playlistUrl = response?.ok && !isReplay && new URL(text.trim().split('\n').pop() ?? '', response.url).href;
       if (playlistUrl && !endedPlaylistUrls?.includes(playlistUrl)) {
         if (attempt > 0) return this.#listener.onRestart();
         if (endedPlaylistUrls) return this.#restartAtPlaylistEnd();
@@ -296,7 +243,7 @@ export class HlsSource {
       if (problem === 'stopped') this.#destroyHls();
       // A show that was over before the viewer came would play under the notice of its end.
       if (endedPlaylistUrls && !this.#hasBeenLive && !this.#position.hasPlayed(this.#playlists.video)) this.#destroyHls();
-      this.#listener.onProblem(endedPlaylistUrls && (response?.ok || problem === 'offline') ? 'ended' : problem);
+      this.#listener.onProblem(isReplay || endedPlaylistUrls && (response?.ok || problem === 'offline') ? 'ended' : problem);
       if (!this.#video.src) this.hls?.stopLoad();
       await new Promise((resolve) => setTimeout(resolve, getRetryDelayMs(attempt, RETRY_DELAY_MS)));
     }
@@ -306,11 +253,5 @@ export class HlsSource {
   #restartAtPlaylistEnd() {
     const remainingMs = 1000 * (this.#playlists.video.edge - this.#video.currentTime);
     setTimeout(() => this.#loading.signal.aborted || this.#listener.onRestart(), Math.min(remainingMs, MAX_PLAYOUT_MS));
-  }
-
-  /** @param {Hls} hls */
-  #findCaptionIndex(hls) {
-    const names = hls.subtitleTracks.map(getOutputName);
-    return names.indexOf(names.find((name) => name === this.language) ?? 'Captions');
   }
 }

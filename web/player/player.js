@@ -1,6 +1,7 @@
 // The page at an edge's root.
 
 import { ProductCard } from './product_card.js';
+import { SeekBar } from './seek_bar.js';
 import { DELAYS, TracksplitPlayer } from './tracksplit_player.js';
 
 /**
@@ -11,6 +12,8 @@ import { DELAYS, TracksplitPlayer } from './tracksplit_player.js';
 const PLAYBACK_TEXTS = {
   connecting: 'Connecting…',
   live: 'Live',
+  rewound: 'Rewound',
+  replay: 'Replay',
   buffering: 'Buffering…',
   behind: 'Behind live: your connection is too slow.',
   paused: 'Paused',
@@ -112,6 +115,7 @@ function startPlayer(channel) {
     isAdaptive: parameters.get('rendition') !== 'best',
     transport: parameters.get('transport') === 'hls' ? 'hls' : 'frames',
   });
+  const seekBar = new SeekBar(getElement('seek', HTMLElement), player);
   /** @type {Language[] | null} */
   let listedLanguages = null;
   let notice = { text: '', endTime: 0 };
@@ -133,8 +137,9 @@ function startPlayer(channel) {
     }
     if (languageSelect.value !== player.language) languageSelect.value = player.language ?? '';
     captionsCheckbox.checked = player.showsCaptions;
-    soundButton.hidden = !video.muted || !['live', 'buffering', 'behind'].includes(player.state);
-    liveButton.hidden = player.state !== 'paused';
+    soundButton.hidden = !video.muted || !['live', 'rewound', 'replay', 'buffering', 'behind'].includes(player.state);
+    liveButton.hidden = (player.state !== 'paused' && player.position === null) || !!player.seekRange?.isReplay;
+    seekBar.render();
   }
 
   player.addEventListener('change', () => {

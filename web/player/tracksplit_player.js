@@ -5,22 +5,32 @@ import { EdgeList } from './edge_list.js';
 import { FramePositions } from './frame_positions.js';
 import { FrameSource } from './frame_source.js';
 import { HlsPosition } from './hls_continuity.js';
+import { HlsPlayback } from './hls_playback.js';
 import { HlsSource } from './hls_source.js';
 import { PlaybackReporter } from './playback_reporter.js';
+import { fetchRecordingRange } from './recording_range.js';
+import { RecordingSource } from './recording_source.js';
 import { BROADCAST_END_PROBLEMS, makeChannelUrl, MediaSourceClass } from './source.js';
 import { watchForStop } from './stop_watcher.js';
 
 /**
  * @import { Language, Mark, Problem, Settings, Source, SourceListener } from './source.js'
+ * @import { RecordingRange } from './recording_range.js'
  * @typedef {'connecting' | 'live' | 'buffering' | 'paused'} PlaybackState
  */
 
 export const DELAYS = /** @type {const} */ (['smooth', 'default', 'lowest']);
 /** @type {(Problem | null)[]} */
 const FINAL_PROBLEMS = ['token-missing', 'token-invalid', 'token-expired', 'token-revoked'];
+// A recording has its first segment a few seconds after the start, and is complete a few seconds after the end.
+const RANGE_REQUEST_DELAYS_MS = { live: [1500, 3000, 6000, 12_000, 24_000], ended: [0, 1500, 3000, 6000, 12_000] };
+// Shortly after the end, a new viewer gets the last frames first.
+const MAX_LAST_FRAMES_MS = 3000;
+// The recording lags the live position by up to this.
+const MIN_REWIND_S = 6;
 
 /**
- * Fires "change" when `state`, `languages`, `language`, `showsCaptions`, `overlayText`, `metadata` or `marks` may have changed, and
+ * Fires "change" when `state`, `languages`, `language`, `showsCaptions`, `overlayText`, `metadata`, `seekRange`, `position` or `marks` may have changed, and
  * "languagerefused", whose `detail` is a Problem, when its token does not allow a change of language.
  * "medialost" has a LostRange, and "metadata" a Cue.
  */
@@ -50,6 +60,11 @@ export class TracksplitPlayer extends EventTarget {
   #endStopWatch = null;
   #hasBroadcastEnded = false;
   #reporter;
+  /** @type {RecordingRange | null} */
+  #range = null;
+  /** Whether `#range` has been asked for the live broadcast, or for the time after its end. @type {'live' | 'ended' | null} */
+  #rangePhase = null;
+  #firstPlayTime = Infinity;
   #lifetime = new AbortController();
 
   /** @param {HTMLVideoElement} video @param {Partial<Settings> & {channel: string}} options */
@@ -65,10 +80,16 @@ export class TracksplitPlayer extends EventTarget {
 
     /** @param {string} type @param {() => unknown} listener */
     const addListener = (type, listener) => video.addEventListener(type, listener, { signal: this.#lifetime.signal });
-    addListener('playing', () => this.#playbackState !== 'paused' && this.#setPlaybackState('live'));
+    addListener('playing', () => {
+      this.#firstPlayTime = Math.min(this.#firstPlayTime, performance.now());
+      if (!this.#isRecorded && !this.#hasBroadcastEnded) this.#updateRange('live');
+      if (this.#playbackState !== 'paused') this.#setPlaybackState('live');
+    });
     addListener('waiting', () => this.#playbackState === 'live' && this.#setPlaybackState('buffering'));
     addListener('pause', () => this.#handlePause());
-    addListener('play', () => this.#playbackState === 'paused' && this.playLive());
+    addListener('play', () => {
+      if (this.#playbackState === 'paused') this.#isRecorded ? this.#setPlaybackState('buffering') : this.playLive();
+    });
     addListener('timeupdate', () => {
       this.marks = this.#source?.updateMarks() ?? [];
       this.#reportChange();
@@ -81,6 +102,7 @@ export class TracksplitPlayer extends EventTarget {
     if (this.#lifetime.signal.aborted) return 'destroyed';
     const isBehind = ['live', 'buffering'].includes(this.#playbackState) && this.#source?.isBehind;
     const isStalled = this.#playbackState === 'live' && this.#source?.isStalled;
+    if (!this.#problem && this.#isRecorded && this.#playbackState === 'live') return this.#range?.isReplay ? 'replay' : 'rewound';
     return this.#problem ?? (isBehind ? 'behind' : isStalled ? 'buffering' : this.#playbackState);
   }
 
@@ -89,7 +111,7 @@ export class TracksplitPlayer extends EventTarget {
   }
 
   get transport() {
-    return this.#source instanceof HlsSource ? 'hls' : 'frames';
+    return this.#source instanceof HlsPlayback ? 'hls' : 'frames';
   }
 
   /** For diagnostics: the edge that delivers the media. */
@@ -104,7 +126,7 @@ export class TracksplitPlayer extends EventTarget {
 
   /** For diagnostics: the hls.js instance. */
   get hls() {
-    return this.#source instanceof HlsSource ? this.#source.hls : null;
+    return this.#source instanceof HlsPlayback ? this.#source.hls : null;
   }
 
   get language() {
@@ -132,8 +154,52 @@ export class TracksplitPlayer extends EventTarget {
     this.#updateSettings({ showsCaptions: value });
   }
 
+  /** In seconds since the start of the show; null unless it can be rewound or has a replay. */
+  get seekRange() {
+    return this.#range && { start: this.#range.start, end: this.#range.end, isReplay: this.#range.isReplay };
+  }
+
+  /** Within `seekRange`; null at the live position. */
+  get position() {
+    return this.#source instanceof RecordingSource ? this.#source.position : null;
+  }
+
+  get #isRecorded() {
+    return this.#source instanceof RecordingSource;
+  }
+
   playLive() {
+    this.#replaceSource((listener) => MediaSourceClass && this.#settings.transport !== 'hls'
+      ? new FrameSource(this.#video, this.#settings, this.#edges, listener, this.#framePositions)
+      : new HlsSource(this.#video, this.#settings, this.#edges, listener, this.#hlsPosition));
+  }
+
+  /** The end of a live show is its live position. @param {number} position */
+  seekTo(position) {
+    const range = this.#range;
+    if (!range || !Number.isFinite(position)) throw new RangeError(`position=${position} needs a seekRange`);
+    if (!range.isReplay && position > range.end - MIN_REWIND_S) return void (this.#isRecorded && this.playLive());
+    const target = Math.max(range.start, Math.min(position, range.end));
+    if (!(this.#source instanceof RecordingSource && this.#source.trySeek(target))) this.#playRecording(range, target);
+  }
+
+  destroy() {
+    this.#lifetime.abort();
+    this.#reporter.destroy();
+    // Without a source, the element may belong to another player by now.
+    if (this.#source) this.#destroySource();
+  }
+
+  /** @param {RecordingRange} range @param {number} position */
+  #playRecording(range, position) {
+    this.#replaceSource((listener) => new RecordingSource(this.#video, this.#settings, this.#edges, listener, range, position,
+      (resumedPosition) => this.#playRecording(range, resumedPosition)));
+  }
+
+  /** @param {(listener: SourceListener) => Source} createSource */
+  #replaceSource(createSource) {
     if (this.#lifetime.signal.aborted) return;
+    const wasRecorded = this.#isRecorded;
     this.#destroySource();
     const isSupported = MediaSourceClass || this.#video.canPlayType('application/vnd.apple.mpegurl');
     this.#problem = isSupported ? null : 'unsupported';
@@ -152,16 +218,26 @@ export class TracksplitPlayer extends EventTarget {
       onLoss: (detail) => this.dispatchEvent(new CustomEvent('medialost', { detail })),
       onRestart: () => this.playLive(),
     };
-    this.#source = MediaSourceClass && this.#settings.transport !== 'hls'
-      ? new FrameSource(this.#video, this.#settings, this.#edges, listener, this.#framePositions)
-      : new HlsSource(this.#video, this.#settings, this.#edges, listener, this.#hlsPosition);
+    this.#source = createSource(listener);
+    // A recording has a timeline of its own.
+    if (wasRecorded !== this.#isRecorded) this.#cues.reset();
   }
 
-  destroy() {
-    this.#lifetime.abort();
-    this.#reporter.destroy();
-    // Without a source, the element may belong to another player by now.
-    if (this.#source) this.#destroySource();
+  /** A viewer who comes after the end gets the replay. @param {'live' | 'ended'} phase */
+  async #updateRange(phase) {
+    if (this.#rangePhase === phase) return;
+    this.#rangePhase = phase;
+    this.#range = null;
+    const hasWatched = performance.now() - this.#firstPlayTime > MAX_LAST_FRAMES_MS;
+    for (const delayMs of RANGE_REQUEST_DELAYS_MS[phase]) {
+      if (delayMs > 0) await new Promise((resolve) => setTimeout(resolve, delayMs));
+      const isCurrent = () => this.#rangePhase === phase && !this.#lifetime.signal.aborted;
+      const range = isCurrent() ? await fetchRecordingRange(this.#settings, this.#edges.lastAddress) : 'absent';
+      if (!isCurrent() || range === 'absent') return;
+      if (range === 'pending' || range.isReplay !== (phase === 'ended')) continue;
+      this.#range = range;
+      return range.isReplay && !hasWatched ? this.seekTo(0) : this.#reportChange();
+    }
   }
 
   #destroySource() {
@@ -194,6 +270,7 @@ export class TracksplitPlayer extends EventTarget {
     if (this.#video.ended || this.#video.error || !this.#video.paused || !this.#source) return;
     // Between two shows there is nothing to pause, and the source must keep waiting.
     if (this.#problem && this.#problem !== 'reconnecting') return;
+    if (this.#isRecorded) return this.#setPlaybackState('paused');
     this.#source.stopLoading();
     // A new source discards the picture and reports the cause. After a stop, it waits for the next show.
     this.#endStopWatch ??= watchForStop(this.#settings, this.#edges, () => this.playLive());
@@ -206,6 +283,8 @@ export class TracksplitPlayer extends EventTarget {
     this.#problem = problem;
     this.#hasBroadcastEnded ||= BROADCAST_END_PROBLEMS.includes(problem);
     if (problem === 'stopped') this.#cues.reset();
+    if (problem === 'stopped' || FINAL_PROBLEMS.includes(problem)) this.#range = this.#rangePhase = null;
+    else if (BROADCAST_END_PROBLEMS.includes(problem)) this.#updateRange('ended');
     if (FINAL_PROBLEMS.includes(problem)) this.#destroySource();
     else if (problem === 'stopped' || (problem && problem !== 'reconnecting' && this.#video.readyState === 0)) this.#detachMedia();
     this.#reportChange();
@@ -236,7 +315,7 @@ export class TracksplitPlayer extends EventTarget {
   /** @returns {import('./playback_reporter.js').Phase} */
   #getPhase() {
     const isInterrupted = this.#problem && !['reconnecting', 'full'].includes(this.#problem);
-    if (isInterrupted || this.#playbackState === 'paused' || this.#lifetime.signal.aborted) return 'idle';
+    if (isInterrupted || this.#isRecorded || this.#playbackState === 'paused' || this.#lifetime.signal.aborted) return 'idle';
     if (this.#playbackState === 'connecting') return 'starting';
     return this.#playbackState === 'buffering' || this.#source?.isStalled ? 'frozen' : 'playing';
   }

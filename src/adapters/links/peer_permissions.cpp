@@ -5,6 +5,7 @@
 #include "base/net/frame_splitter.h"
 #include "protocol/peer/control_messages.h"
 #include "protocol/peer/cue_messages.h"
+#include "protocol/peer/export_messages.h"
 #include "protocol/peer/holder_messages.h"
 #include "protocol/peer/lease_messages.h"
 #include "protocol/peer/replay_messages.h"
@@ -39,6 +40,8 @@ bool may_send(Role role, MessageType type) {
       return role == Role::ingest;
     case Subscribe::type:
     case ReadHolder::type:
+    case ReportExports::type:
+    case FindRecording::type:
       return role == Role::edge;
     case OfferLease::type:
     case ResumeLease::type:

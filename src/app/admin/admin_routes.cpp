@@ -67,6 +67,27 @@ std::optional<AdminCall> route_show_request(const Route& route, const HttpReques
                    ResourceRequest{ResourceKind::show, method->second, route.name, request.body});
 }
 
+std::optional<AdminCall> route_recording_request(const Route& route, const HttpRequest& request,
+                                                 const AdminGrant& grant, ClipService& clips) {
+  if (route.pattern == "GET /v1/recordings")
+    return make_list_call(Permission::shows, ResourceKind::recording, parse_list_query(request.query, {}),
+                          grant);
+  const std::string channel = route.name.substr(0, route.name.rfind('.'));
+  if (route.pattern == "POST /v1/recordings/{name}/clips") {
+    return AdminCall{
+        Permission::shows, channel,
+        [&clips, id = route.name, clip = parse_clip_request(json::parse(request.body, nullptr, false))](
+            ClusterClient& cluster, const Handler& on_result) {
+          clips.create_clip(cluster, id, clip, on_result);
+        }};
+  }
+  const bool is_removal = route.pattern == "DELETE /v1/recordings/{name}";
+  if (!is_removal && route.pattern != "GET /v1/recordings/{name}") return std::nullopt;
+  return make_call(Permission::shows, channel,
+                   ResourceRequest{ResourceKind::recording,
+                                   is_removal ? ResourceMethod::remove : ResourceMethod::get, route.name});
+}
+
 std::optional<AdminCall> route_pipeline_request(const Route& route, const HttpRequest& request) {
   const std::map<std::string_view, ResourceMethod> methods{
       {"GET /v1/pipelines", ResourceMethod::list},
@@ -198,9 +219,10 @@ std::optional<AdminCall> route_cluster_request(const Route& route, const HttpReq
 }  // namespace
 
 AdminCall route_request(const HttpRequest& request, const AdminGrant& grant,
-                        const AdminServerOptions& options) {
+                        const AdminServerOptions& options, ClipService& clips) {
   const Route route = parse_route(request);
   std::optional<AdminCall> call = route_show_request(route, request, grant);
+  if (!call) call = route_recording_request(route, request, grant, clips);
   if (!call) call = route_pipeline_request(route, request);
   if (!call) call = route_channel_request(route, request, grant);
   if (!call) call = route_token_request(route, request, options);

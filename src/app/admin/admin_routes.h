@@ -2,6 +2,7 @@
 
 #include "app/admin/admin_permissions.h"
 #include "app/admin/admin_server.h"
+#include "app/admin/clip_service.h"
 #include "app/admin/cluster_client.h"
 #include "base/http/http_message.h"
 
@@ -18,6 +19,6 @@ struct AdminCall {
 /// Maps `request` to an operation of openapi.json. A list without a prefix gets that of `grant`. Throws
 /// std::invalid_argument.
 AdminCall route_request(const HttpRequest& request, const AdminGrant& grant,
-                        const AdminServerOptions& options);
+                        const AdminServerOptions& options, ClipService& clips);
 
 }  // namespace tracksplit

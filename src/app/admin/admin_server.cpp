@@ -102,14 +102,18 @@ class AdminServer::Impl {
       --pending_count_;
       server_.send_response(id, make_json_response(status, body));
     };
-    const auto on_result = [=](const AdminResult& result) {
-      send_result(get_http_status(result.outcome), result.body);
+    const auto on_result = [=, this](const AdminResult& result) {
+      if (result.file.empty()) return send_result(get_http_status(result.outcome), result.body);
+      --pending_count_;
+      HttpResponse response = make_response(200, "video/mp4", "");
+      response.body = {result.file};
+      server_.send_response(id, response);
     };
     const auto on_revocation_check = [=, this](const AdminResult& result) {
       if (result.outcome == AdminOutcome::conflict) return send_result(401, result.body);
       if (result.outcome != AdminOutcome::ok) return on_result(result);
       try {
-        const AdminCall call = route_request(request, verdict.admin_grant, options_);
+        const AdminCall call = route_request(request, verdict.admin_grant, options_, clips_);
         const std::optional<std::string> refusal =
             find_permission_refusal(verdict.admin_grant, call.permission, request.method == "GET", call.name);
         refusal ? send_result(403, {{"error", *refusal}}) : call.execute(cluster_, on_result);
@@ -142,6 +146,7 @@ class AdminServer::Impl {
   AdminServerOptions options_;
   EventLoop loop_;
   ClusterClient cluster_;
+  ClipService clips_{loop_, options_.stores};
   HttpServer server_;
   std::string address_;
   size_t pending_count_ = 0;

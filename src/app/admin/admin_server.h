@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "adapters/directory/service.h"
+#include "adapters/object_store/store_config.h"
 #include "base/net/tls.h"
 
 namespace tracksplit {
@@ -18,6 +19,8 @@ struct AdminServerOptions {
   TokenCheck check_token;
   /// Has the keys with which the API issues tokens, if any.
   std::string credentials_directory;
+  /// From which it cuts clips.
+  StoreConfigs stores;
 };
 
 /// Serves the API of openapi.json and the dashboard from a thread of its own. It forwards to whichever

@@ -43,6 +43,12 @@ std::string format_field(const json& object, const char* key) {
   return format_value(object.value(key, json()));
 }
 
+std::string format_export_status(const std::string& label, const json& status) {
+  return fmt::format("  {:<17} {}{}{}\n", label, format_field(status, "state"),
+                     status.contains("node") ? " on " + format_field(status, "node") : "",
+                     status.contains("error") ? ": " + format_field(status, "error") : "");
+}
+
 std::string format_table(const json& rows, const std::vector<Column>& columns) {
   std::vector<std::string> lines(rows.size() + 1);
   for (const Column& column : columns) {
@@ -208,6 +214,28 @@ std::string format_shows(const json& body) {
          format_next_page(body);
 }
 
+std::string format_recordings(const json& body) {
+  return format_table(body.at("recordings"), {{"RECORDING", "id"},
+                                              {"STATE", "state"},
+                                              {"STARTED", "started_at"},
+                                              {"SECONDS", "duration_s", 1},
+                                              {"MB", "size_bytes", 1e-6},
+                                              {"GAPS", "gap_count"},
+                                              {"DESTINATION", "destination"}}) +
+         format_next_page(body);
+}
+
+std::string format_recording_detail(const json& recording) {
+  std::string text =
+      fmt::format("Recording {} is {}.\n", format_field(recording, "id"),
+                  recording.at("state") == "recording" ? "being written" : format_field(recording, "state"));
+  for (const char* key : {"started_at", "duration_s", "size_bytes", "gap_count", "missing_s", "is_stopped",
+                          "destination", "directory", "playback_path"})
+    text += fmt::format("  {:<18}{}\n", key, format_field(recording, key));
+  if (recording.contains("status")) text += format_export_status("status", recording["status"]);
+  return text;
+}
+
 std::string format_pipelines(const json& body) {
   return format_table(body.at("pipelines"), {{"PIPELINE", "name"},
                                              {"FORMAT", "format"},
@@ -238,9 +266,14 @@ std::string format_show_detail(const json& show) {
         "  {:<18}{}\n", label,
         value.is_object() && line.size() > max_line_size ? line.substr(0, max_line_size) + "..." : line);
   };
-  for (const char* key :
-       {"pipeline", "languages", "playout_delay_ms", "priority", "blur", "glossary", "parameters"})
+  for (const char* key : {"pipeline", "languages", "playout_delay_ms", "priority", "blur", "glossary",
+                          "parameters", "recording", "outputs"})
     add_line(key, show.value(key, json()));
+  if (show.value("dvr_window_s", 0) != 0) add_line("dvr_window_s", show["dvr_window_s"]);
+  const json exports = show.value("exports", json::object());
+  if (exports.contains("recording")) text += format_export_status("recorder", exports["recording"]);
+  const json outputs = exports.value("outputs", json::object());
+  for (const auto& [name, status] : outputs.items()) text += format_export_status("output " + name, status);
   for (const char* side : {"ingest", "playback"}) {
     for (const auto& [key, url] : show.at(side).items()) add_line(fmt::format("{} {}", side, key), url);
   }

@@ -212,9 +212,10 @@ void ClusterClient::list_resources(ResourceKind kind, const ListQuery& query, co
 
 void ClusterClient::join_pages(ResourceRequest request, const std::shared_ptr<json>& items,
                                const Handler& on_result) {
+  static constexpr std::array list_keys{"shows", "channels", "pipelines", "recordings"};
   send_request(request, [=, this](AdminResult page) mutable {
     if (page.outcome != AdminOutcome::ok) return on_result(std::move(page));
-    json& page_items = page.body[request.kind == ResourceKind::show ? "shows" : "channels"];
+    json& page_items = page.body[list_keys.at(to_integer(request.kind))];
     std::ranges::move(page_items, std::back_inserter(*items));
     request.query.cursor = page.body["next_cursor"];
     if (page.body["has_more"] == true) return join_pages(request, items, on_result);

@@ -16,6 +16,8 @@ struct AdminResult {
   AdminOutcome outcome = AdminOutcome::ok;
   /// Unless the outcome is ok, an object with the text `error`.
   nlohmann::json body;
+  /// An MP4 file instead of `body`.
+  Bytes file;
 };
 
 AdminResult make_admin_error(AdminOutcome outcome, const std::string& message);

@@ -20,6 +20,8 @@ json describe_event(const ClusterEvent& event) {
               {"count", event.count},
               {"text", event.text}};
   if (event.incarnation != ChannelId::none) object["incarnation"] = to_integer(event.incarnation);
+  if (event.type.starts_with("recording."))
+    object["recording"] = fmt::format("{}.{}", event.channel, to_integer(event.incarnation));
   for (const auto& [key, value] : {std::pair("channel", &event.channel),
                                    {"track", &event.track},
                                    {"node", &event.node},

@@ -8,9 +8,9 @@ file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp)
 list(REMOVE_ITEM sources ${shared_sources})
 add_executable(tracksplit ${sources})
 target_precompile_headers(tracksplit PRIVATE <CLI/CLI.hpp> <spdlog/spdlog.h>)
-target_link_libraries(tracksplit PRIVATE nlohmann_json::nlohmann_json OpenSSL::Crypto)
+target_link_libraries(tracksplit PRIVATE CURL::libcurl nlohmann_json::nlohmann_json OpenSSL::Crypto)
 foreach(component IN ITEMS admin command_line config coordinator directory edge etcd hls ingest launcher gateway merger
-                           deployment processor security stage storage whip)
+                           deployment processor recording security stage storage whip)
   target_link_libraries(tracksplit PRIVATE tracksplit_${component})
 endforeach()
 

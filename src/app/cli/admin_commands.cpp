@@ -168,6 +168,7 @@ void add_revocation_commands(CLI::App& token_command) {
 void add_admin_commands(CLI::App& app) {
   add_status_command(app);
   add_show_command(app);
+  add_recording_command(app);
   add_channel_command(app);
   add_pipeline_command(app);
   add_node_command(app);

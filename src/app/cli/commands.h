@@ -13,6 +13,7 @@ void add_watch_command(CLI::App& app);
 
 void add_admin_commands(CLI::App& app);
 void add_show_command(CLI::App& app);
+void add_recording_command(CLI::App& app);
 void add_pipeline_command(CLI::App& app);
 void add_configure_command(CLI::App& app);
 void add_credentials_command(CLI::App& app);

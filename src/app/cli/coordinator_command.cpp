@@ -131,7 +131,8 @@ void run_coordinator(const CoordinatorFlags& flags) {
                                      .coordinator_addresses = flags.node.coordinators,
                                      .tls = runner.get_tls_files(),
                                      .check_token = runner.get_node_options().check_token,
-                                     .credentials_directory = flags.node.credentials_directory});
+                                     .credentials_directory = flags.node.credentials_directory,
+                                     .stores = runner.get_config().stores});
   }
   runner.run(coordinator);
 }

@@ -82,11 +82,14 @@ void add_stored_nodes(ClusterOptions& options) {
 }
 
 void run_local_cluster(LocalFlags flags) {
-  SecurityConfig security;
-  if (!flags.config_path.empty()) {
-    flags.cluster.config_text = read_config_file(flags.config_path);
-    security = read_config(ConfigTable::parse_text(flags.cluster.config_text, flags.config_path)).security;
-  }
+  if (!flags.config_path.empty()) flags.cluster.config_text = read_config_file(flags.config_path);
+  const ConfigTable root = ConfigTable::parse_text(flags.cluster.config_text, flags.config_path);
+  const Config config = read_config(root);
+  const SecurityConfig& security = config.security;
+  flags.cluster.has_default_store = config.stores.empty();
+  // Without credentials, the only user of the admin API is the machine's own.
+  if (flags.cluster.credentials_directory.empty() && std::ranges::count(root.get_keys(), "push") == 0)
+    flags.cluster.config_text += "\n[push]\nallowed_hosts = [\"*\"]\n";
   add_stored_nodes(flags.cluster);
   for (const auto& [role, count] : flags.node_counts) {
     if (count) flags.cluster.node_counts[role] = *count;

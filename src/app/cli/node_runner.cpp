@@ -191,7 +191,7 @@ void NodeRunner::set_stage_checker(decltype(DirectoryClientOptions::check_stage)
   impl_->check_stage = std::move(check_stage);
 }
 
-Directory& NodeRunner::get_directory() {
+DirectoryClient& NodeRunner::get_directory() {
   if (impl_->directory) return *impl_->directory;
   return impl_->directory.emplace(
       impl_->loop,

@@ -61,7 +61,7 @@ class NodeRunner {
   /// See DirectoryClientOptions::check_stage. It applies only before the first get_directory().
   void set_stage_checker(decltype(DirectoryClientOptions::check_stage) check_stage);
   /// Created on first use, so a coordinator has none.
-  Directory& get_directory();
+  DirectoryClient& get_directory();
 
   /// Runs the loop until `service` has drained after SIGTERM, or until SIGINT or a second SIGTERM.
   void run(Service& service);

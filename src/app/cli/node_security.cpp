@@ -167,6 +167,10 @@ void hide_secrets(const NodeFlags& flags, const Config& config, Role role) {
   std::vector<std::string> paths = flags.hidden_paths;
   paths.insert(paths.end(), {flags.data_directory, flags.credentials_directory, config.security.client_key,
                              config.webhook.secret_file});
+  for (const auto& [name, store] : config.stores) {
+    const auto* directory = std::get_if<DirectoryStoreConfig>(&store);
+    paths.push_back(directory != nullptr ? directory->path : std::get<S3StoreConfig>(store).credentials_file);
+  }
   const Credentials parent(std::filesystem::canonical(flags.credentials_directory).parent_path());
   if (std::error_code error; std::filesystem::exists(parent.get_tls_files().key, error))
     paths.push_back(parent.get_directory());

@@ -47,6 +47,13 @@ void add_edit_command(CLI::App& parent, const char* name, const char* descriptio
   add_json_option(command, body, "--glossary", "Terms with commas between them, a JSON array, or @FILE",
                   [](const std::string& text) { return json(CLI::detail::split(text, ',')); });
   add_json_option(command, body, "--parameters", "A JSON object with an object for each stage, or @FILE");
+  add_json_option(
+      command, body, "--recording", R"(on, off, the name of a store, or {"destination", "replay"})",
+      [](const std::string& text) {
+        return text == "off" ? json() : text == "on" ? json::object() : json{{"destination", text}};
+      });
+  add_body_option<int64_t>(command, body, "--dvr-window-s", "How far viewers of a recorded show can rewind");
+  add_json_option(command, body, "--outputs", R"(RTMP pushes, as {"NAME": {"url", "language"}} or @FILE)");
 }
 
 void add_list_command(CLI::App& parent) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "app/config/pipeline_config.h"
 #include "base/core/usable_cores.h"
@@ -150,6 +151,41 @@ void read_webhook(const ConfigTable& table, WebhookConfig& webhook) {
   table.read("ca_file", webhook.ca_file);
 }
 
+S3StoreConfig read_s3_store(const ConfigTable& table) {
+  S3StoreConfig store;
+  if (!table.read("bucket_url", store.bucket_url)) table.reject_key("", "expected directory or bucket_url");
+  if (store.bucket_url.ends_with('/')) store.bucket_url.pop_back();
+  if (!std::regex_match(store.bucket_url, std::regex(R"(https?://[\w.:\[\]-]+(/[\w.-]+)?)")))
+    table.reject_key("bucket_url", "expected https://BUCKET.HOST or https://HOST/BUCKET");
+  if (table.read("prefix", store.prefix) && !store.prefix.ends_with('/')) store.prefix += '/';
+  if (!std::regex_match(store.prefix, std::regex(R"((\w[\w.-]*/)*)")))
+    table.reject_key("prefix", "expected a relative path of letters, digits, '-', '_' and '.'");
+  table.read("region", store.region);
+  if (!table.read("credentials_file", store.credentials_file))
+    table.reject_key("", "bucket_url needs credentials_file");
+  table.read("ca_file", store.ca_file);
+  return store;
+}
+
+void read_exports(const ConfigTable& root, Config& config) {
+  ExportPolicy& policy = config.policy.exports;
+  const ConfigTable recording = root.get_table("recording");
+  recording.read("max_backlog_s", policy.max_backlog, 10s, 1h);
+  const ConfigTable stores = recording.get_table("stores");
+  policy.stores = stores.get_keys();
+  for (const std::string& name : policy.stores) {
+    const ConfigTable table = stores.get_table(name);
+    if (std::string path; table.read("directory", path)) {
+      if (!path.starts_with('/')) table.reject_key("directory", "expected an absolute path");
+      config.stores[name] = DirectoryStoreConfig{path};
+    } else {
+      config.stores[name] = read_s3_store(table);
+    }
+  }
+  root.get_table("push").read("allowed_hosts", policy.push_hosts);
+  root.get_table("push").read("ca_file", config.push_ca_file);
+}
+
 void read_links(const ConfigTable& table, LinkOptions& options) {
   table.read("heartbeat_interval_ms", options.heartbeat_interval, 1ms, 10s);
   table.read("silence_timeout_ms", options.silence_timeout, 2ms, 60s);
@@ -179,6 +215,7 @@ Config read_config(const ConfigTable& root) {
   read_duplicates(root.get_table("duplicates"), config.duplicates);
   read_links(root.get_table("links"), config.links);
   read_webhook(root.get_table("webhook"), config.webhook);
+  read_exports(root, config);
   root.reject_unknown_keys();
   return config;
 }

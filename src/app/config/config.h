@@ -3,6 +3,7 @@
 #include <map>
 
 #include "adapters/links/link_pool.h"
+#include "adapters/object_store/store_config.h"
 #include "adapters/storage/write_ahead_log_options.h"
 #include "app/config/config_table.h"
 #include "base/net/event_loop.h"
@@ -44,6 +45,9 @@ struct Config {
   std::map<Role, EventLoopOptions> event_loops;
   WriteAheadLogOptions storage;
   WebhookConfig webhook;
+  StoreConfigs stores;
+  /// For RTMPS servers; empty selects the system's certificate authorities.
+  std::string push_ca_file;
 };
 
 /// Throws ConfigError.

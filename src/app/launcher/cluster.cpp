@@ -57,6 +57,12 @@ class Cluster::Impl {
       throw std::runtime_error(
           fmt::format("directory {} is in use by another cluster", options.directory.string()));
     }
+    if (options.has_default_store) {
+      const std::filesystem::path store = options.directory / "recordings";
+      std::filesystem::create_directory(store);
+      options.config_text += fmt::format("\n[recording.stores.default]\ndirectory = {}\n",
+                                         nlohmann::json(store.string()).dump());
+    }
     if (!(std::ofstream(get_config_path(options)) << options.config_text << std::flush)) {
       throw std::system_error(errno, std::generic_category(),
                               "cannot write " + get_config_path(options).string());

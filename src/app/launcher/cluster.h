@@ -48,6 +48,8 @@ struct ClusterOptions {
   std::filesystem::path directory;
   /// The TOML configuration of all nodes (docs/operating/configuration.md).
   std::string config_text;
+  /// Adds the recording store "default" in `directory`.
+  bool has_default_store = false;
   std::map<Role, int> node_counts{{Role::coordinator, 3},     {Role::ingest, 2},          {Role::merger, 4},
                                   {Role::video_processor, 4}, {Role::audio_processor, 4}, {Role::edge, 2}};
   int zone_count = 3;

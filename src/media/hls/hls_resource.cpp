@@ -9,7 +9,6 @@ using Type = HlsResource::Type;
 using Segment = Rendition::Segment;
 
 constexpr const char* playlist_type = "application/vnd.apple.mpegurl";
-constexpr std::string_view caption_header = "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:0,LOCAL:00:00:00.000\n\n";
 constexpr std::chrono::seconds media_max_age = 60s;
 /// RFC 8216bis, section 6.2.5.2.
 constexpr uint64_t max_segment_advance = 2;
@@ -39,6 +38,14 @@ HttpResponse make_cacheable_response(const HlsResource& resource, const char* co
 HttpResponse make_playlist_response(Bytes playlist, const HlsResource& resource) {
   // A blocking request names its position, so its answer stays valid.
   return make_cacheable_response(resource, playlist_type, resource.number ? 10s : 1s, {std::move(playlist)});
+}
+
+void add_session_token(HttpResponse& response, const HlsResource& resource, ChannelId incarnation) {
+  if (!resource.make_session_token) return;
+  Bytes& playlist = response.body.front();
+  const std::string session_token = resource.make_session_token(incarnation);
+  playlist = Bytes::copy_from(
+      add_parameter_to_uris(playlist.as_text(), "session=" + encode_url_component(session_token)));
 }
 
 HttpResponse make_media_response(const NamedRendition& named, const HlsResource& resource,
@@ -234,12 +241,20 @@ std::optional<HttpResponse> get_hls_response(const HlsStream& stream, const HlsR
   std::optional<HttpResponse> response = read_resource(stream, resource);
   const ChannelId incarnation = stream.get_incarnation();
   lock.unlock();
-  if (response && resource.make_session_token && response->content_type == playlist_type) {
-    Bytes& playlist = response->body.front();
-    const std::string session_token = resource.make_session_token(incarnation);
-    playlist = Bytes::copy_from(
-        add_parameter_to_uris(playlist.as_text(), "session=" + encode_url_component(session_token)));
+  if (response && response->content_type == playlist_type)
+    add_session_token(*response, resource, incarnation);
+  return response;
+}
+
+HttpResponse make_recorded_response(const HlsResource& resource, std::string_view file_name,
+                                    const RecordedFile& file) {
+  if (!file_name.ends_with(".m3u8")) {
+    return make_cacheable_response(resource,
+                                   file_name.ends_with(".vtt") ? "text/vtt; charset=utf-8" : "video/mp4",
+                                   media_max_age, {file.content});
   }
+  HttpResponse response = make_playlist_response(file.content, resource);
+  add_session_token(response, resource, file.incarnation);
   return response;
 }
 

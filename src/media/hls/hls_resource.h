@@ -2,6 +2,7 @@
 
 #include "base/http/http_message.h"
 #include "media/hls/hls_stream.h"
+#include "media/hls/recorded_resource.h"
 
 namespace tracksplit {
 
@@ -43,5 +44,8 @@ HttpResponse make_error_response(const Error& error);
 HttpResponse make_thumbnail_response(const HlsResource& resource, Bytes image);
 /// Returns nothing if the resource does not exist yet and the request should wait.
 std::optional<HttpResponse> get_hls_response(const HlsStream& stream, const HlsResource& resource);
+/// `resource` says how the request for the file called `file_name` was authorized.
+HttpResponse make_recorded_response(const HlsResource& resource, std::string_view file_name,
+                                    const RecordedFile& file);
 
 }  // namespace tracksplit

@@ -81,6 +81,8 @@ std::optional<HttpResponse> HttpWorker::route_request(HttpServer::RequestId id, 
   std::optional<HlsResource> resource = is_access_query || is_edge_query || is_report || is_thumbnail
                                             ? HlsResource{}
                                             : HlsResource::parse_request(request);
+  const std::optional<RecordedResource> recorded = RecordedResource::parse_path(request.path);
+  if (recorded) resource = {.incarnation = recorded->incarnation};
   if (!resource) return make_text_response(400, "not the URL of an HLS playlist or media file");
   if (catalog_.get_access_rules() == nullptr)
     return make_text_response(503, "this edge has not received the stops and revocations yet");
@@ -92,9 +94,11 @@ std::optional<HttpResponse> HttpWorker::route_request(HttpServer::RequestId id, 
   const auto rules = catalog_.get_access_rules();
   resource->is_stopped = rules->blocks.contains({BlockKind::channel, channel_name}) ||
                          rules->stopped_incarnations.contains(resource->incarnation);
-  if (resource->is_stopped && (resource->is_protected || resource->incarnation == ChannelId::none))
+  if (resource->is_stopped &&
+      (resource->is_protected || resource->incarnation == ChannelId::none || recorded))
     return make_text_response(is_access_query ? 403 : 410, stopped_channel_message);
   if (is_access_query) return make_text_response(200, "allowed");
+  if (recorded) return read_recording(id, *recorded, *resource);
   if (is_thumbnail) {
     request_thumbnail(id, channel_name, *resource);
     return std::nullopt;
@@ -185,9 +189,10 @@ std::optional<HttpResponse> HttpWorker::read_or_wait(HttpServer::RequestId id,
   WaitList& list = wait_lists_[entry.get()];
   if (list.entry == nullptr) {
     list.entry = entry;
+    list.channel_name = channel_name;
     entry->waiting_threads |= thread_bit_;
   }
-  if (auto response = get_hls_response(*entry->stream, resource)) return response;
+  if (try_answer_request(id, list, resource)) return std::nullopt;
   // Requests of closed connections wait too, so the connection limit alone is no bound.
   if (waiting_request_count_ >= 2 * options_.http.max_connection_count)
     return make_text_response(503, "too many requests are waiting");
@@ -201,15 +206,46 @@ void HttpWorker::answer_waiting_requests(WaitList& list, const std::string& rend
     const std::string& name = request.resource.rendition_name;
     if (!rendition_name.empty() && !name.empty() && !HlsStream::may_resolve_to(name, rendition_name))
       return false;
-    const std::optional<HttpResponse> response = get_hls_response(*list.entry->stream, request.resource);
-    if (response) http_.send_response(request.id, *response);
-    return response.has_value();
+    return try_answer_request(request.id, list, request.resource);
   });
+}
+
+bool HttpWorker::try_answer_request(HttpServer::RequestId id, const WaitList& list,
+                                    const HlsResource& resource) {
+  std::optional<HttpResponse> response = get_hls_response(*list.entry->stream, resource);
+  if (!response) return false;
+  const bool is_off_air = response->status == 404 || (response->status == 200 && list.entry->is_finished);
+  if (is_off_air && resource.type == HlsResource::Type::multivariant_playlist && options_.read_recording) {
+    read_recording(id, {.channel = list.channel_name, .is_replay_only = true}, resource, std::move(response));
+  } else {
+    http_.send_response(id, *response);
+  }
+  return true;
+}
+
+std::optional<HttpResponse> HttpWorker::read_recording(HttpServer::RequestId id,
+                                                       const RecordedResource& recorded,
+                                                       const HlsResource& resource,
+                                                       std::optional<HttpResponse> fallback) {
+  if (!options_.read_recording) return make_text_response(404, "this cluster has no recordings");
+  options_.read_recording(recorded, [=, this](std::variant<RecordedFile, HttpResponse> result) {
+    // The reader's knowledge of stops may be a second old.
+    if (const auto* file = std::get_if<RecordedFile>(&result);
+        file != nullptr && catalog_.get_access_rules()->stopped_incarnations.contains(file->incarnation))
+      result = make_text_response(410, stopped_channel_message);
+    const auto* file = std::get_if<RecordedFile>(&result);
+    loop_.post([this, id,
+                response = file != nullptr ? make_recorded_response(resource, recorded.file_name, *file)
+                                           : fallback.value_or(std::get<HttpResponse>(result))] {
+      http_.send_response(id, response);
+    });
+  });
+  return std::nullopt;
 }
 
 void HttpWorker::expire_requests() {
   for (auto item = wait_lists_.begin(); item != wait_lists_.end();) {
-    auto& [entry, requests] = item->second;
+    auto& [entry, channel_name, requests] = item->second;
     waiting_request_count_ -= requests.remove_if([this](const WaitingRequest& request) {
       if (request.deadline > loop_.now()) return false;
       // The status is 504 because after a 503 a proxy would try the other edges, and count it as a failure of

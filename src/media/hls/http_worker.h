@@ -37,6 +37,7 @@ class HttpWorker {
   };
   struct WaitList {
     std::shared_ptr<StreamCatalog::Entry> entry;
+    std::string channel_name;
     std::list<WaitingRequest> requests;
   };
 
@@ -48,6 +49,12 @@ class HttpWorker {
                                            HlsResource resource, Duration timeout);
   void request_thumbnail(HttpServer::RequestId id, const std::string& channel_name,
                          const HlsResource& resource);
+  /// `fallback` replaces an error.
+  std::optional<HttpResponse> read_recording(HttpServer::RequestId id, const RecordedResource& recorded,
+                                             const HlsResource& resource,
+                                             std::optional<HttpResponse> fallback = std::nullopt);
+  /// Returns false if the request has to wait. After a broadcast's end, its URL leads to the replay.
+  bool try_answer_request(HttpServer::RequestId id, const WaitList& list, const HlsResource& resource);
   /// Returns the refusal, or records in `resource` how the request was authorized.
   std::optional<std::string> authorize_request(HttpServer::RequestId id, const HttpRequest& request,
                                                HlsResource& resource);

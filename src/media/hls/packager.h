@@ -71,7 +71,8 @@ inline constexpr Duration max_picture_hold = 15s;
 std::unique_ptr<Packager> make_video_packager(const CmafMuxer& muxer);
 /// Keeps the samples continuous, with silence for missing audio.
 std::unique_ptr<Packager> make_audio_packager(const CmafMuxer& muxer);
-/// Produces WebVTT cues without the file header.
+inline constexpr std::string_view caption_header = "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:0,LOCAL:00:00:00.000\n\n";
+/// Produces WebVTT cues without caption_header.
 std::unique_ptr<Packager> make_caption_packager();
 
 }  // namespace tracksplit

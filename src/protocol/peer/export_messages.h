@@ -28,7 +28,7 @@ struct RecordingLocation {
 
 struct RecordTask {
   RecordingLocation location;
-  /// The broadcast has left the directory, so the recording ends with what it has.
+  /// The broadcast has left the directory, so the recording ends where the edge can read no further.
   bool is_log_expired = false;
 
   bool operator==(const RecordTask&) const = default;
@@ -101,7 +101,10 @@ struct ExportStatus {
   bool operator==(const ExportStatus&) const = default;
 };
 
-/// All exports of the sending edge. A new coordinator learns the leases from it.
+inline constexpr Duration export_report_interval = 500ms;
+
+/// All exports of the sending edge, unless it has none. It renews their leases. A new coordinator learns the
+/// leases from it.
 struct ReportExports {
   static constexpr MessageType type = 291;
   std::vector<ExportStatus> statuses;

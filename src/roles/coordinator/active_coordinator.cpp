@@ -333,7 +333,7 @@ void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
   if (subscriber == publisher_.get_subscribers().end()) return;
   const NodeId node = subscriber->second.node;
   dispatch_frame<OpenChannel, ReportChannel, RequestTakeover, ReportLoad, ReportActivity, RepeatActivity,
-                 ReportFrameTimes, CheckStageReply, WatchNames>(
+                 ReportFrameTimes, CheckStageReply, WatchNames, ReportExports, FindRecording>(
       frame, [&](const auto& message) { handle_message(link_id, node, message); });
 }
 
@@ -385,14 +385,11 @@ void ActiveCoordinator::handle_message(LinkId link, NodeId node, const OpenChann
     if (auto refusal = check_awaited_broadcast(*view, message.request, message.awaited_incarnation))
       return send_reply(*refusal);
   }
+  if (auto refusal = resources_.get_exports().admit_broadcast(message.request.name))
+    return send_reply(*refusal);
   // The starts of a burst share a pass over the nodes.
   if (runtime_.now() >= next_suspicion_time_) update_suspicions();
   lifecycle_->open_channel(apply_show_settings(state_, message.request), node, send_reply);
-}
-
-void ActiveCoordinator::send_stage_check(NodeId processor, const CheckStage& check) {
-  const auto link_id = node_links_.find(processor);
-  if (Link* link = link_id != node_links_.end() ? links_.find(link_id->second) : nullptr) link->send(check);
 }
 
 void ActiveCoordinator::update_suspicions() {

@@ -98,7 +98,18 @@ class ActiveCoordinator {
   void handle_message(LinkId link, NodeId /*node*/, const WatchNames& message) {
     publisher_.watch_names(link, message);
   }
-  void send_stage_check(NodeId processor, const CheckStage& check);
+  void handle_message(LinkId /*link*/, NodeId node, const ReportExports& message) {
+    resources_.get_exports().handle_report(node, message);
+  }
+  void handle_message(LinkId /*link*/, NodeId node, const FindRecording& message) {
+    send_to_node(node, resources_.get_exports().find_access(message));
+  }
+  template <class Message>
+  void send_to_node(NodeId node, const Message& message) {
+    const auto link_id = node_links_.find(node);
+    if (Link* link = link_id != node_links_.end() ? links_.find(link_id->second) : nullptr)
+      link->send(message);
+  }
   /// Returns false, and sends nothing, while the channel of `reply` is not committed as live, with its latest
   /// reservation.
   bool try_send_reply(LinkId link, OpenChannelReply& reply);
@@ -123,7 +134,8 @@ class ActiveCoordinator {
   std::optional<ChannelLifecycle> lifecycle_;
   ParameterChanges parameter_changes_{state_, monitor_.get_channels()};
   ResourceService resources_{state_, monitor_, parameter_changes_,
-                             std::bind_front(&ActiveCoordinator::send_stage_check, this)};
+                             std::bind_front(&ActiveCoordinator::send_to_node<CheckStage>, this),
+                             std::bind_front(&ActiveCoordinator::send_to_node<AssignExports>, this)};
   ReplicaMover mover_;
   DiskSpaceShedder disk_space_shedder_{state_};
   MissingConfigs missing_configs_{state_};

@@ -42,12 +42,14 @@ json make_parameters_patch(const ClusterState& state, const Show& show, const Ad
 }  // namespace
 
 ResourceService::ResourceService(ClusterState& state, const ClusterMonitor& monitor,
-                                 ParameterChanges& parameter_changes, StageTrials::Sender send_check)
+                                 ParameterChanges& parameter_changes, StageTrials::Sender send_check,
+                                 ExportLeases::Sender send_exports)
     : state_(state),
       monitor_(monitor),
       parameter_changes_(parameter_changes),
       trials_(state, std::move(send_check), monitor.get_unix_time() / 1us),
       pipelines_(state, trials_, std::bind_front(&ClusterMonitor::get_unix_time, &monitor)),
+      exports_(state, std::move(send_exports), std::bind_front(&ClusterMonitor::get_unix_time, &monitor)),
       shows_(std::make_unique<ShowUpdater>(state, parameter_changes, trials_,
                                            std::bind_front(&ClusterMonitor::get_unix_time, &monitor))) {}
 
@@ -59,6 +61,7 @@ void ResourceService::handle_request(const ResourceRequest& request, const Reply
                       "limit={} is not within 1 to {}", request.query.max_count, max_list_page_size);
     if (request.kind == ResourceKind::show) return handle_show_request(request, on_reply);
     if (request.kind == ResourceKind::pipeline) return handle_pipeline_request(request, on_reply);
+    if (request.kind == ResourceKind::recording) return on_reply(exports_.handle_request(request));
     require_condition(request.kind == ResourceKind::channel && request.method == ResourceMethod::list,
                       "unknown kind={} or method={}", to_integer(request.kind), to_integer(request.method));
     on_reply(make_document_reply(list_channels(state_, monitor_.get_channels(), request.query)));
@@ -76,7 +79,8 @@ void ResourceService::handle_show_request(const ResourceRequest& request, const 
   if (request.method == ResourceMethod::remove) {
     return shows_->edit_show(
         name, true, [](const Show*) { return std::nullopt; },
-        [name, on_reply](const AdminReply& reply) {
+        [this, name, on_reply](const AdminReply& reply) {
+          exports_.update_exports(state_.get_view().find_channel_by_name(name));
           on_reply(reply.outcome == AdminOutcome::ok
                        ? make_document_reply({{"message", fmt::format("show {:?} is deleted", name)}})
                        : reply);
@@ -90,9 +94,12 @@ void ResourceService::handle_show_request(const ResourceRequest& request, const 
   shows_->edit_show(
       name, is_patch,
       [is_patch, body = std::move(body)](const Show* show) {
-        return is_patch ? patch_show(*show, body) : parse_show(body);
+        Show edited = is_patch ? patch_show(*show, body) : parse_show(body);
+        if (show != nullptr) restore_stream_keys(edited.exports, show->exports);
+        return edited;
       },
       [this, name, on_reply](const AdminReply& reply) {
+        exports_.update_exports(state_.get_view().find_channel_by_name(name));
         on_reply(reply.outcome == AdminOutcome::ok ? get_show(name) : reply);
       });
 }
@@ -100,7 +107,9 @@ void ResourceService::handle_show_request(const ResourceRequest& request, const 
 AdminReply ResourceService::get_show(const std::string& name) const {
   const std::optional<Show> show = find_show(state_.get_intents(), name);
   if (!show) return {AdminOutcome::not_found, fmt::format("no show is named {:?}", name)};
-  return make_document_reply(describe_show(state_, name, *show));
+  json document = describe_show(state_, name, *show);
+  document["exports"] = exports_.describe_exports(name);
+  return make_document_reply(document);
 }
 
 void ResourceService::handle_pipeline_request(const ResourceRequest& request, const ReplyHandler& on_reply) {
@@ -168,11 +177,15 @@ bool ResourceService::handle_channel_command(const AdminRequest& request, const 
   return true;
 }
 
-void ResourceService::handle_report(const ChannelReport& report) { shows_->handle_report(report); }
+void ResourceService::handle_report(const ChannelReport& report) {
+  shows_->handle_report(report);
+  exports_.update_exports(state_.get_view().find_channel(report.channel));
+}
 
 void ResourceService::check_timeouts() {
   trials_.check_timeouts();
   shows_->check_timeouts();
+  exports_.check_exports();
 }
 
 }  // namespace tracksplit

@@ -4,6 +4,7 @@
 
 #include "protocol/peer/resource_messages.h"
 #include "roles/coordinator/channels/parameter_changes.h"
+#include "roles/coordinator/exports/export_service.h"
 #include "roles/coordinator/monitoring/cluster_monitor.h"
 #include "roles/coordinator/pipelines/pipeline_catalog.h"
 
@@ -11,13 +12,13 @@ namespace tracksplit {
 
 class ShowUpdater;
 
-/// Answers the operator's requests about shows, pipelines and lists. No reply is committed yet.
+/// Answers the operator's requests about shows, pipelines, recordings and lists. No reply is committed yet.
 class ResourceService {
  public:
   using ReplyHandler = ParameterChanges::ReplyHandler;
 
   ResourceService(ClusterState& state, const ClusterMonitor& monitor, ParameterChanges& parameter_changes,
-                  StageTrials::Sender send_check);
+                  StageTrials::Sender send_check, ExportLeases::Sender send_exports);
   ~ResourceService();
 
   void handle_request(const ResourceRequest& request, const ReplyHandler& on_reply);
@@ -27,6 +28,7 @@ class ResourceService {
   void handle_report(const ChannelReport& report);
   void handle_stage_reply(NodeId node, const CheckStageReply& reply) { trials_.handle_reply(node, reply); }
   void check_timeouts();
+  ExportService& get_exports() { return exports_; }
 
  private:
   /// Throws std::invalid_argument.
@@ -41,6 +43,7 @@ class ResourceService {
   const ParameterChanges& parameter_changes_;
   StageTrials trials_;
   PipelineCatalog pipelines_;
+  ExportService exports_;
   std::unique_ptr<ShowUpdater> shows_;
 };
 

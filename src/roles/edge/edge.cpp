@@ -40,25 +40,27 @@ class Edge::Impl {
         })) {
     listener_->set_transport_options(options_.transport);
     const NodeOptions& node = options_.node;
-    directory.start({.id = directory.get_self_id(),
-                     .role = Role::edge,
-                     .name = node.name,
-                     .zone = node.zone,
-                     .peer_address = node.get_advertised_address(links_.listen(node.listen_address)),
-                     .client_address = node.get_public_address(get_client_address()),
-                     .max_item_count = options_.max_viewer_count,
-                     .http_address = get_http_address()},
-                    {.on_node_change =
-                         [this](NodeId id) {
-                           topology_.handle_node_change();
-                           feeds_.handle_node_change(id);
-                           switch_schedule_.handle_node_change();
-                           publish_other_edges();
-                         },
-                     .on_channel_change = [this](ChannelId id) { handle_channel_change(id); },
-                     .get_load = [this] { return get_load(); },
-                     .on_block_change = [this] { handle_block_change(); },
-                     .measure_activity = [this] { return measure_activity(); }});
+    directory.start(
+        {.id = directory.get_self_id(),
+         .role = Role::edge,
+         .name = node.name,
+         .zone = node.zone,
+         .peer_address = node.get_advertised_address(links_.listen(node.listen_address)),
+         .client_address = options_.serves_viewers ? node.get_public_address(get_client_address()) : "",
+         .max_item_count = options_.max_viewer_count,
+         .http_address = get_http_address(),
+         .max_export_count = options_.max_export_count},
+        {.on_node_change =
+             [this](NodeId id) {
+               topology_.handle_node_change();
+               feeds_.handle_node_change(id);
+               switch_schedule_.handle_node_change();
+               publish_other_edges();
+             },
+         .on_channel_change = [this](ChannelId id) { handle_channel_change(id); },
+         .get_load = [this] { return get_load(); },
+         .on_block_change = [this] { handle_block_change(); },
+         .measure_activity = [this] { return measure_activity(); }});
     publish_other_edges();
   }
 

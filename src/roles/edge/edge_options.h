@@ -74,6 +74,8 @@ struct EdgeOptions {
   uint32_t max_http_connection_count = 16'000;
   /// The recordings and pushes that the coordinator may lease to it.
   uint32_t max_export_count = 0;
+  /// Otherwise it announces no client address, so that it gets neither viewers nor relay subscribers.
+  bool serves_viewers = true;
   /// The time over which a draining edge sends its viewers elsewhere.
   Duration drain_duration = 2s;
 };

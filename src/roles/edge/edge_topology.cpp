@@ -80,7 +80,8 @@ const std::vector<NodeId>& EdgeTopology::get_edges() {
     edges_.emplace();
     avoided_count_ = 0;
     for (const auto& [id, node] : directory_.get_nodes()) {
-      if (node.role != Role::edge || node.state != NodeState::up) continue;
+      const bool only_exports = node.client_address.empty() && node.max_export_count != 0;
+      if (node.role != Role::edge || node.state != NodeState::up || only_exports) continue;
       if (node.is_avoided) {
         ++avoided_count_;
       } else {

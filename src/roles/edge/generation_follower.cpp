@@ -117,10 +117,10 @@ std::optional<ReadResult> follow_generation(ViewerPosition& position) {
   if (!output_index || position.get_generation() == ChannelId::none) return std::nullopt;
   const Generations& generations = feed.get_generations();
   const ChannelId generation = position.get_generation();
-  const bool is_internal = position.get_writer().is_internal();
+  const bool is_packager = position.is_packager();
   if (position.get_state() == ViewerPosition::State::starting &&
       position.get_encoder().get_splice() == nullptr) {
-    is_internal ? start_packaged_generation(position, generations) : resume_splice(position, generations);
+    is_packager ? start_packaged_generation(position, generations) : resume_splice(position, generations);
   }
   if (generation == generations.get_latest()) return std::nullopt;
   if (generation > generations.get_latest()) {
@@ -129,11 +129,11 @@ std::optional<ReadResult> follow_generation(ViewerPosition& position) {
         position.get_writer().get_protocol(), "this edge has not reached the cursor's incarnation");
   }
   // The timestamps of an unfinished splice are already beyond its position.
-  const bool is_splicing = !is_internal && position.get_encoder().get_splice() != nullptr;
+  const bool is_splicing = !is_packager && position.get_encoder().get_splice() != nullptr;
   if (!is_splicing && generations.contains(generation) &&
       position.get_next_bundle().value_or(0) < generations.get_shared_end(generation, *output_index))
     return std::nullopt;
-  if (is_internal) return end_packaged_generation(position, generations);
+  if (is_packager) return end_packaged_generation(position, generations);
   if (auto result = enter_archive(position)) return result;
   return splice_viewer(position, generations, *output_index);
 }

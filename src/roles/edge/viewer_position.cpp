@@ -19,12 +19,12 @@ constexpr Duration replay_start_timeout = default_timing.close_timeout;
 void ViewerPosition::start_reading(ChannelId channel, std::optional<BundleIndex> first_bundle) {
   channel_ = channel;
   next_bundle_ = first_bundle;
-  if (request_.cursor) {
+  if (request_.cursor && (first_bundle || is_packager())) {
     generation_ = request_.cursor->incarnation;
   } else {
     request_.last_timestamps = {};
   }
-  const bool is_resuming = first_bundle && !writer_.is_internal();
+  const bool is_resuming = first_bundle && !is_packager();
   if (Feed* feed =
           is_resuming ? context_.feeds.find_replaced_feed(channel, {generation_, *first_bundle}) : nullptr)
     return attach_to_feed(*feed);
@@ -147,7 +147,7 @@ std::optional<Error> ViewerPosition::try_accept(bool is_hedging) {
 
 ChannelId ViewerPosition::choose_generation() const {
   const Generations& generations = feed_->get_generations();
-  if (!writer_.is_internal()) return generations.get_latest();
+  if (!is_packager()) return generations.get_latest();
   // Under a delay, the playlists of an earlier generation may still be playing.
   BundleIndex released_end = all_bundles;
   for (size_t index = 0; index < feed_->get_languages().size(); ++index)

@@ -222,7 +222,8 @@ TEST_F(AdminTest, CommandsAndApiExplainAFallback) {
 
   const json document = call_api("GET", "/openapi.json").parse();
   for (const auto& [pattern, operations] : document["paths"].items()) {
-    if (!operations.contains("get")) continue;
+    // A synthetic channel has no recording. recording.end_to_end.faults checks that schema.
+    if (!operations.contains("get") || pattern == "/v1/recordings/{name}") continue;
     const json& schema = operations["get"]["responses"]["200"]["content"]["application/json"]["schema"];
     json body = call_api("GET", std::regex_replace(pattern, std::regex("\\{name\\}"), "news")).parse();
     EXPECT_THAT(find_schema_mismatches(document, schema, body), testing::IsEmpty()) << pattern;

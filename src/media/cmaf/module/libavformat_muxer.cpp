@@ -1,35 +1,7 @@
-#include <algorithm>
-#include <array>
-#include <memory>
-#include <stdexcept>
-#include <vector>
-
-#include "media/cmaf/cmaf_muxer.h"
-#include "media/cmaf/module/ffmpeg_support.h"
-
-extern "C" {
-#include <libavcodec/avcodec.h>
-#include <libavformat/avformat.h>
-}
+#include "media/cmaf/module/libavformat.h"
 
 namespace tracksplit {
 namespace {
-
-constexpr int aac_frame_size = 1024;
-
-std::pair<int, int> parse_picture_size(std::span<const uint8_t> keyframe) {
-  const std::unique_ptr<AVCodecParserContext, decltype(&av_parser_close)> parser(
-      av_parser_init(AV_CODEC_ID_H264), av_parser_close);
-  const Owner<AVCodecContext, avcodec_free_context> codec(avcodec_alloc_context3(nullptr));
-  codec->codec_id = AV_CODEC_ID_H264;
-  parser->flags |= PARSER_FLAG_COMPLETE_FRAMES;
-  std::vector<uint8_t> padded(keyframe.size() + AV_INPUT_BUFFER_PADDING_SIZE);
-  std::copy_n(keyframe.data(), keyframe.size(), padded.data());
-  uint8_t* frame = nullptr;
-  int frame_size = 0;
-  av_parser_parse2(parser.get(), codec.get(), &frame, &frame_size, padded.data(), keyframe.size(), 0, 0, 0);
-  return {parser->width, parser->height};
-}
 
 /// An MP4 muxer with one track that writes to memory.
 class FragmentWriter {
@@ -40,7 +12,10 @@ class FragmentWriter {
     context_.reset(context);
     context->flags |= AVFMT_FLAG_BITEXACT;
     context->avoid_negative_ts = AVFMT_AVOID_NEG_TS_DISABLED;
-    add_stream(format, picture_size);
+    AVStream& stream = *avformat_new_stream(context, nullptr);
+    describe_stream(stream, format, picture_size);
+    // avc3 allows the parameter sets to change in band, as they do between raw and processed video.
+    if (format.sample_rate == 0) stream.codecpar->codec_tag = MKTAG('a', 'v', 'c', '3');
     check_result(avio_open_dyn_buf(&context->pb), "opening the buffer");
 
     // frag_discont takes the fragment's decode time from its first sample, which lets a new muxer continue a
@@ -63,18 +38,14 @@ class FragmentWriter {
     const auto convert_time = [&](Duration time) {
       return av_rescale_q(time.count(), {1, 1'000'000}, time_base);
     };
-    const Owner<AVPacket, av_packet_free> packet(av_packet_alloc());
     int64_t previous_decode_time = -1;
     for (const MediaSample& sample : samples) {
-      check_result(av_new_packet(packet.get(), sample.data.size()), "allocating a packet");
-      std::copy_n(sample.data.data(), sample.data.size(), packet->data);
+      const Owner<AVPacket, av_packet_free> packet = copy_sample(sample);
       packet->dts = previous_decode_time =
           std::max(convert_time(sample.decode_time), previous_decode_time + 1);
       packet->pts = std::max(convert_time(sample.presentation_time), packet->dts);
       packet->duration = convert_time(sample.duration);
-      packet->flags = sample.is_keyframe ? AV_PKT_FLAG_KEY : 0;
       check_result(av_write_frame(context_.get(), packet.get()), "writing a sample");
-      av_packet_unref(packet.get());
     }
     check_result(av_write_frame(context_.get(), nullptr), "flushing the fragment");
   }
@@ -93,37 +64,13 @@ class FragmentWriter {
     avformat_free_context(*context);
   }
 
-  void add_stream(const TrackFormat& format, std::pair<int, int> picture_size) {
-    AVStream* stream = avformat_new_stream(context_.get(), nullptr);
-    AVCodecParameters& codec = *stream->codecpar;
-    codec.extradata =
-        static_cast<uint8_t*>(av_mallocz(format.configuration.size() + AV_INPUT_BUFFER_PADDING_SIZE));
-    codec.extradata_size = format.configuration.size();
-    std::copy_n(format.configuration.data(), format.configuration.size(), codec.extradata);
-    if (format.sample_rate == 0) {
-      codec.codec_type = AVMEDIA_TYPE_VIDEO;
-      codec.codec_id = AV_CODEC_ID_H264;
-      // avc3 allows the parameter sets to change in band, as they do between raw and processed video.
-      codec.codec_tag = MKTAG('a', 'v', 'c', '3');
-      std::tie(codec.width, codec.height) = picture_size;
-      stream->time_base = {1, video_timescale};
-    } else {
-      codec.codec_type = AVMEDIA_TYPE_AUDIO;
-      codec.codec_id = AV_CODEC_ID_AAC;
-      codec.sample_rate = format.sample_rate;
-      codec.frame_size = aac_frame_size;
-      av_channel_layout_default(&codec.ch_layout, format.channel_count);
-      stream->time_base = {1, format.sample_rate};
-    }
-  }
-
   Owner<AVFormatContext, free_context> context_;
 };
 
 class LibavformatMuxer final : public CmafMuxer {
  public:
-  // Failures are reported as exceptions, and a publisher's bad media must not flood the log.
-  LibavformatMuxer() { av_log_set_level(AV_LOG_FATAL); }
+  // Failures are reported as exceptions. The log must get neither a publisher's bad media nor a stream key.
+  LibavformatMuxer() { av_log_set_level(AV_LOG_QUIET); }
 
   std::string write_header(const TrackFormat& format) const override {
     const auto size = format.sample_rate == 0 ? parse_picture_size(format.configuration) : std::pair(0, 0);

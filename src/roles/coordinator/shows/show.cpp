@@ -8,8 +8,8 @@ namespace {
 using nlohmann::json;
 
 /// A client may send back a document that it has read.
-constexpr std::array<std::string_view, 7> response_keys{"name",    "version", "state",   "incarnation",
-                                                        "pending", "ingest",  "playback"};
+constexpr std::array<std::string_view, 8> response_keys{"name",    "version", "state",    "incarnation",
+                                                        "pending", "ingest",  "playback", "exports"};
 
 int64_t read_integer(const json& value, int32_t min, int32_t max) {
   require_condition(value.is_number_integer() && value.get<double>() >= min && value.get<double>() <= max,
@@ -72,7 +72,7 @@ bool read_key(const std::string& key, const json& value, Show& show) {
                       "expected an object with an object for each stage");
     show.parameters = value;
   } else {
-    return false;
+    return read_export_key(key, value, show.exports);
   }
   return true;
 }
@@ -105,6 +105,7 @@ json format_show(const Show& show) {
   document["blur"] = show.blur;
   document["glossary"] = show.glossary;
   document["parameters"] = show.parameters;
+  write_export_keys(show.exports, document);
   return document;
 }
 

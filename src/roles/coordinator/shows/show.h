@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/core/channel_config.h"
+#include "roles/coordinator/exports/export_settings.h"
 #include "roles/coordinator/metadata/intent_store.h"
 
 namespace tracksplit {
@@ -19,6 +20,7 @@ struct Show {
   nlohmann::json glossary;
   /// A JSON merge patch for each stage, by its name.
   nlohmann::json parameters = nlohmann::json::object();
+  ExportSettings exports;
   /// The timestamp of its record; zero until it is stored.
   uint64_t version = 0;
 };

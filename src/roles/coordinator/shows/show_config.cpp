@@ -89,6 +89,12 @@ void apply_show_parameters(const ClusterState& state, ChannelConfig& config) {
       *show, *find_pipeline(state.get_policy().pipelines, get_effective_settings(config).pipeline));
   set_stage_parameters(state, *show, config);
   config.show_version = show->version;
+  if (!show->exports.recording) return;
+  config.recording_store = show->exports.recording->destination;
+  // What is not yet recorded outlives the rings from which a takeover replays.
+  config.payload_copy_count = max_payload_copy_count;
+  const ClusterPolicy& policy = state.get_policy();
+  config.retention += std::max(policy.exports.max_backlog - policy.retention, 0us);
 }
 
 int16_t get_show_priority(const ClusterState& state, const std::string& name) {
@@ -111,6 +117,9 @@ void complete_show(const ClusterState& state, const std::string& name, Show& sho
   set_requested_settings(request, show.settings);
   ChannelConfig config = expand_request(request, policy.pipelines, policy.retention);
   check_parameters_apply(show, *pipeline);
+  require_condition(show.exports.count_exports() == 0 || request.format == MediaFormat::h264_aac,
+                    "pipeline {:?} is synthetic, so it cannot be recorded or pushed", pipeline->name);
+  complete_export_settings(show.exports, policy.exports, show.settings.languages);
   set_stage_parameters(state, show, config);
 }
 

@@ -33,6 +33,8 @@ json list_pending_fields(const ClusterState& state, const Show& show, const Chan
       !std::ranges::is_permutation(show.settings.languages, running.languages))
     fields.push_back("languages");
   if (show.settings.playout_delay != running.playout_delay) fields.push_back("playout_delay_ms");
+  if ((show.exports.recording ? show.exports.recording->destination : "") != config.recording_store)
+    fields.push_back("recording");
   if (config.show_version != show.version && !list_stage_changes(state, show, config).empty())
     fields.push_back("parameters");
   return fields;
@@ -79,6 +81,7 @@ json describe_endpoints(const ClusterState& state, Role role, const std::string&
 
 json summarize_show(const ClusterState& state, const std::string& name, const Show& show) {
   json document = format_show(show);
+  hide_stream_keys(document);
   document["name"] = name;
   document["version"] = show.version;
   document["state"] = get_show_state(state, name);
@@ -97,6 +100,10 @@ json describe_show(const ClusterState& state, const std::string& name, const Sho
                             : json::array();
   document["ingest"] = describe_endpoints(state, Role::ingest, name);
   document["playback"] = describe_endpoints(state, Role::edge, name);
+  if (json& playback = document["playback"]; show.exports.dvr_window > 0s && playback.contains("hls")) {
+    const std::string url = playback["hls"];
+    playback["dvr"] = url.substr(0, url.rfind('/')) + "/dvr.m3u8";
+  }
   return document;
 }
 

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <list>
+
+#include "base/net/runtime.h"
+#include "media/recording/export_context.h"
+
+namespace tracksplit {
+
+struct ExportHostOptions {
+  /// See ExportContext::connect. Any thread may call it.
+  std::function<UniqueDescriptor()> connect;
+  std::function<void(const ReportExports&)> send_report;
+  /// For RTMPS; empty selects the system's certificate authorities.
+  std::string push_ca_file;
+};
+
+/// Runs the exports that the coordinator has leased to an edge, each on a thread of its own. They continue
+/// while no coordinator is reachable.
+class ExportHost {
+ public:
+  /// `stores` must outlive it.
+  ExportHost(Runtime& runtime, const ObjectStores& stores, ExportHostOptions options);
+  ~ExportHost();
+
+  void assign_exports(const AssignExports& assignment);
+
+ private:
+  class Export;
+
+  void send_report();
+
+  const ObjectStores& stores_;
+  const ExportHostOptions options_;
+  std::map<ExportKey, std::unique_ptr<Export>> exports_;
+  /// Their threads may still be blocked, so they are joined only when they have returned.
+  std::list<std::unique_ptr<Export>> stopped_exports_;
+  PeriodicTimer report_timer_;
+};
+
+}  // namespace tracksplit
