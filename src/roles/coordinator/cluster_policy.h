@@ -33,7 +33,7 @@ struct ClusterPolicy {
   std::vector<std::string> playback_urls;
   Duration retention = 60s;
   ExportPolicy exports;
-  uint8_t payload_copy_count = max_payload_copy_count;
+  uint8_t payload_copy_count = min_payload_copy_count;
   HeadroomPolicy headroom;
   /// What both pools together may reserve, if their processors share cores.
   std::optional<double> max_stage_cores;
