@@ -106,17 +106,29 @@ std::shared_ptr<Instant> WorkBudget::try_send_head() {
   return head;
 }
 
-std::shared_ptr<void> WorkBudget::try_fetch_chunk(bool is_needed) {
+bool WorkBudget::has_free_window() {
   std::erase_if(fetches_, [](const auto& fetch) { return fetch.expired(); });
   if (std::erase_if(fetches_, [this](const auto& fetch) { return now_ - *fetch.lock() > max_fetch_time; }) !=
       0)
     window_ = 1;
-  if (fetches_.size() >= static_cast<size_t>(window_) || (!is_needed && now_ < needed_contention_end_time_) ||
+  return fetches_.size() < static_cast<size_t>(window_);
+}
+
+std::shared_ptr<void> WorkBudget::try_fetch_head_chunk(ChannelId channel) {
+  return has_free_window() && try_acknowledge_head(channel) ? add_fetch() : nullptr;
+}
+
+std::shared_ptr<void> WorkBudget::try_fetch_chunk(bool is_needed) {
+  if (!has_free_window() || (!is_needed && now_ < needed_contention_end_time_) ||
       !try_start(OptionalWork::fetched_history_chunk)) {
     contention_end_time_ = now_ + contention_time;
     if (is_needed) needed_contention_end_time_ = contention_end_time_;
     return nullptr;
   }
+  return add_fetch();
+}
+
+std::shared_ptr<void> WorkBudget::add_fetch() {
   window_ = std::min(window_ + 1 / (window_ + 1), max_window);
   const auto fetch = std::make_shared<Instant>(now_);
   fetches_.push_back(fetch);

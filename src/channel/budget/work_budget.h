@@ -70,10 +70,14 @@ class WorkBudget {
   /// Returns null if this node may not fetch a chunk of history now. Hold the pointer until the chunk is
   /// synced. History that `is_needed` for a second copy goes first.
   std::shared_ptr<void> try_fetch_chunk(bool is_needed);
+  /// The same for a new holder that fetches the head of `channel`, which gets the share of a head.
+  std::shared_ptr<void> try_fetch_head_chunk(ChannelId channel);
   /// A fetch was refused recently, so a channel that has just fetched should skip its next fetch.
   bool is_contended() const { return now_ < contention_end_time_; }
 
  private:
+  bool has_free_window();
+  std::shared_ptr<void> add_fetch();
   /// The least time between two starts of `work` at the current load.
   Duration get_start_interval(OptionalWork work) const;
 

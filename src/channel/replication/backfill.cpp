@@ -63,7 +63,8 @@ void Backfill::request_next_chunk(bool is_leader, bool blocks_election) {
     if (!environment_.is_up(node) || (is_absent(node) && now < next_absent_request_time_)) continue;
     slot_ = environment_.transfer_slots.acquire_slot(node, transfer);
     if (slot_ == nullptr) continue;
-    if (!is_critical) fetch_ = is_head ? budget.try_send_head() : budget.try_fetch_chunk(is_needed);
+    if (!is_critical)
+      fetch_ = is_head ? budget.try_fetch_head_chunk(log_.get_channel()) : budget.try_fetch_chunk(is_needed);
     if (!is_critical && fetch_ == nullptr) {
       slot_ = nullptr;
       return;

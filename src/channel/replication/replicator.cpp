@@ -124,6 +124,7 @@ void Replicator::send_suffix(Follower& follower, LogSuffix suffix) {
 }
 
 void Replicator::send_new_entries() {
+  if (log_.has_stream_end()) update_modes();
   for (Follower& follower : followers_) {
     if (follower.mode == Mode::streaming) stream_entries(follower);
   }

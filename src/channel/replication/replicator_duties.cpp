@@ -103,8 +103,10 @@ void Replicator::check_holders() {
 
 void Replicator::update_modes() {
   for (Follower& follower : followers_) {
-    // A former holder continues until its successor has the history.
+    // A former holder continues until its successor has the history. After the end of the stream, no
+    // publisher requests a takeover, so every voter needs the units that are not output yet.
     const bool gets_entries = follower.duty == ReplicaDuty::holder || holder_timer_.is_late() ||
+                              log_.has_stream_end() ||
                               (follower.has_head && !has_all_copies_ && !follower.is_replaced);
     if (follower.duty != ReplicaDuty::holder)
       follower.duty = !gets_entries && has_all_copies_ ? ReplicaDuty::standby : ReplicaDuty::substitute;

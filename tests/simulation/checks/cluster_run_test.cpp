@@ -229,6 +229,7 @@ TEST_F(ClusterRunTest, ViewersLeaveAnEdgeThatCannotSendWhenTheLeaderChanges) {
 TEST_F(ClusterRunTest, ElectsALeaderIfOnlyTheDemotedVoterHasTheFinalMembership) {
   RunPlan plan = create_plain_plan();
   plan.cluster.disk = {.min_sync_latency = 5ms, .max_sync_latency = 5ms};
+  plan.cluster.policy.payload_copy_count = 3;
   ClusterRun run(plan);
   Simulation& simulation = run.get_simulation();
   SimulatedCluster& cluster = run.get_cluster();

@@ -3,11 +3,13 @@
 namespace tracksplit {
 namespace {
 
-/// Entries that have left the cache become unreadable on running mergers.
-class DiskDamageTest : public ScriptedRunTest {
+/// Entries that have left the cache become unreadable on running mergers. The parameter is the number of
+/// payload copies.
+class DiskDamageTest : public ScriptedRunTest, public testing::WithParamInterface<int> {
  protected:
   DiskDamageTest() {
     plan.cluster.policy.retention = 10min;
+    plan.cluster.policy.payload_copy_count = GetParam();
     // The edges have to read old bundles from the leader.
     plan.cluster.edge.cache_duration = 1s;
     start_run();
@@ -44,8 +46,9 @@ class DiskDamageTest : public ScriptedRunTest {
   size_t bundle_count = 0;
   std::optional<Error> error;
 };
+INSTANTIATE_TEST_SUITE_P(Copies, DiskDamageTest, testing::Values(2, 3), testing::PrintToStringParamName());
 
-TEST_F(DiskDamageTest, TheLeaderRepairsItsLogAndServesEveryBundle) {
+TEST_P(DiskDamageTest, TheLeaderRepairsItsLogAndServesEveryBundle) {
   SimulatedNode& leader = *list_replicas().front();
   damage_entries(leader, 200, 3);
   damage_entries(leader, 2000, 1);
@@ -56,20 +59,21 @@ TEST_F(DiskDamageTest, TheLeaderRepairsItsLogAndServesEveryBundle) {
   finish_run();
 }
 
-TEST_F(DiskDamageTest, AReadWaitsForTheOnlyIntactCopy) {
-  const std::vector<SimulatedNode*> replicas = list_replicas();
-  damage_entries(*replicas[0], 200, 1);
-  damage_entries(*replicas[1], 200, 1);
-  replicas[2]->host.pause();
+TEST_P(DiskDamageTest, AReadWaitsForTheOnlyIntactCopy) {
+  std::vector<SimulatedNode*> damaged = list_replicas();
+  SimulatedNode& intact = *damaged[GetParam() - 1];
+  damaged.resize(GetParam() - 1);
+  for (SimulatedNode* merger : damaged) damage_entries(*merger, 200, 1);
+  intact.host.pause();
   start_replay();
   run_for(2s);
-  replicas[2]->host.resume();
+  intact.host.resume();
   expect_complete_replay();
-  EXPECT_TRUE(get_damage(*replicas[1]).empty());
+  EXPECT_TRUE(get_damage(*damaged.back()).empty());
   finish_run();
 }
 
-TEST_F(DiskDamageTest, AViewerGetsAnErrorIfEveryCopyIsDamaged) {
+TEST_P(DiskDamageTest, AViewerGetsAnErrorIfEveryCopyIsDamaged) {
   for (SimulatedNode* merger : list_replicas()) damage_entries(*merger, 200, 1);
   start_replay();
   run_for(5s);

@@ -6,12 +6,14 @@
 namespace tracksplit {
 namespace {
 
-/// The disks are so slow that copying the history takes about ten seconds.
-class RepairTest : public ScriptedRunTest {
+/// The disks are so slow that copying the history takes about ten seconds. The parameter is the number of
+/// payload copies.
+class RepairTest : public ScriptedRunTest, public testing::WithParamInterface<int> {
  protected:
   RepairTest() {
     plan.cluster.node_counts[Role::merger] = 7;
     plan.cluster.policy.retention = 10min;
+    plan.cluster.policy.payload_copy_count = GetParam();
     plan.cluster.disk.bytes_per_second = 1'000'000;
     plan.workloads.front().request.rates.video.kbps = 400;
     plan.workloads.front().source.has_full_payloads = true;
@@ -42,8 +44,9 @@ class RepairTest : public ScriptedRunTest {
     });
   }
 };
+INSTANTIATE_TEST_SUITE_P(Copies, RepairTest, testing::Values(2, 3), testing::PrintToStringParamName());
 
-TEST_F(RepairTest, SurvivesASilentMergerEveryThreeSecondsAndACursorWaitsForTheHistory) {
+TEST_P(RepairTest, SurvivesASilentMergerEveryThreeSecondsAndACursorWaitsForTheHistory) {
   const std::vector<SimulatedNode*> initial_members = list_replicas();
   for (SimulatedNode* merger : initial_members) {
     merger->host.pause();
@@ -67,30 +70,30 @@ TEST_F(RepairTest, SurvivesASilentMergerEveryThreeSecondsAndACursorWaitsForTheHi
   EXPECT_GT(count_recovering_replicas(), 0);
 
   // This member has been replaced, yet keeps its copy.
-  initial_members.back()->host.resume();
+  initial_members[GetParam() - 1]->host.resume();
   const std::vector<SimulatedNode*> replicas = list_replicas();
   const auto& first_viewer = get_workload().get_viewers().front();
   ASSERT_TRUE(first_viewer.is_pinned);
   EXPECT_TRUE(
       run->get_simulation().run_until([&] { return bundle_count == first_viewer.bundle_count; }, 80s));
-  EXPECT_EQ(count_copies_of_first_entry(), 3);
+  EXPECT_EQ(count_copies_of_first_entry(), GetParam());
   // The backfill has slowed their disks, which is no reason to replace them.
   EXPECT_TRUE(std::ranges::is_permutation(list_replicas(), replicas));
   finish_run();
 }
 
-TEST_F(RepairTest, StatusShowsRecoveryFromTheFailureUntilThreeVotersHoldTheHistory) {
+TEST_P(RepairTest, StatusShowsRecoveryFromTheFailureUntilTheHistoryHasAllCopies) {
   EXPECT_EQ(count_recovering_replicas(), 0);
-  list_replicas().back()->host.pause();
+  list_replicas()[GetParam() - 1]->host.pause();
   run_for(300ms);
   int poll_count = 0;
   for (; count_recovering_replicas() != 0; run_for(100ms)) ASSERT_LT(++poll_count, 300);
   EXPECT_GT(poll_count, 50);
-  EXPECT_EQ(count_copies_of_first_entry(), 3);
+  EXPECT_EQ(count_copies_of_first_entry(), GetParam());
   finish_run();
 }
 
-TEST_F(RepairTest, HistoryKeepsTwoCopiesWhileAllItsMergersDrain) {
+TEST_P(RepairTest, HistoryKeepsTwoCopiesWhileAllItsMergersDrain) {
   const std::vector<SimulatedNode*> initial_members = list_replicas();
   // The copy then outlasts the timeout of a drain.
   run_for(3min);

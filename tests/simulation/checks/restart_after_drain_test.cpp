@@ -25,7 +25,7 @@ TEST_P(RestartAfterDrainTest, NodeServesAlthoughNoCoordinatorRecordsItsRestart) 
       ++processed_count;
   });
   run_for(1s);
-  EXPECT_GT(processed_count, 25 * replication_factor);
+  EXPECT_GT(processed_count, 25 * plan.cluster.policy.payload_copy_count);
   run.reset();
 }
 

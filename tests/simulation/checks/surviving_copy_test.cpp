@@ -325,6 +325,7 @@ TEST_F(SurvivingCopyTest, MajorityThatOnlyTheCoordinatorAndOneReplicaCannotReach
 }
 
 TEST_F(SurvivingCopyTest, SpareServesAfterTheLastReplicaAndAnotherSpareFailTogether) {
+  plan.cluster.policy.payload_copy_count = 3;
   SimulatedNode& last_replica = lose_majority();
   const std::vector<SimulatedNode*> spares = list_spares(last_replica);
   for (SimulatedNode* merger : {&last_replica, spares.front()}) SimulatedCluster::kill_node(*merger);

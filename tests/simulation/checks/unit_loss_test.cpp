@@ -121,6 +121,7 @@ class LateReplayTest : public UnitLossTest, public testing::WithParamInterface<b
  protected:
   /// A pinned viewer reads an incomplete log, while the publisher and the ingest pause for `replay_delay`.
   void read_incomplete_log(Duration replay_delay) {
+    plan.cluster.policy.payload_copy_count = 3;
     ASSERT_NO_FATAL_FAILURE(start_channel());
     ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
     for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);

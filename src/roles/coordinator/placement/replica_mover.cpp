@@ -179,6 +179,7 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
   const auto may_leave = [&](NodeId merger) {
     return merger != status.leader && is_evacuating(merger) &&
            !(state_.is_available(merger) && state_.get_status(merger).signal.get_disk().was_recently_high() &&
+             status.complete_voter_count < replication_factor &&
              contains_node(status.backfilling_voters, merger));
   };
   // A learner that the leader cannot reach would never catch up.
