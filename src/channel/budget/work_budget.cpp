@@ -5,7 +5,6 @@
 namespace tracksplit {
 namespace {
 
-constexpr float max_window = 8;
 /// The reserved share of history is one chunk in this time.
 constexpr Duration history_interval = default_timing.get_stall_timeout();
 /// Other work protects live channels or has a viewer. Live units wait about as long as one piece of it takes,

@@ -75,7 +75,12 @@ class WorkBudget {
   /// A fetch was refused recently, so a channel that has just fetched should skip its next fetch.
   bool is_contended() const { return now_ < contention_end_time_; }
 
+  /// From an eighth after live units have waited, to one while fetches delay nothing.
+  float get_window_share() const { return window_ / max_window; }
+
  private:
+  static constexpr float max_window = 8;
+
   bool has_free_window();
   std::shared_ptr<void> add_fetch();
   /// The least time between two starts of `work` at the current load.

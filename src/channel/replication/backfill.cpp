@@ -72,7 +72,9 @@ void Backfill::request_next_chunk(bool is_leader, bool blocks_election) {
     if (is_head) environment_.extend_head_copy();
     holder_ = node;
     next_request_time_ = now + 2 * environment_.timing.get_stall_timeout();
-    return environment_.send(node, HistoryRequest{log_.get_channel(), base, is_urgent});
+    // Without a third copy, commits wait while either disk transfers the chunk.
+    const float chunk_share = log_.has_standbys() && !is_urgent ? budget.get_window_share() : 1;
+    return environment_.send(node, HistoryRequest{log_.get_channel(), base, is_urgent, chunk_share});
   }
 }
 

@@ -63,6 +63,26 @@ EncodedEntries EntryCache::get_entries(LogIndex first_index, size_t max_size) co
   return entries;
 }
 
+std::vector<LogEntry> EntryCache::get_last_entries(LogIndex first_index, LogIndex last_index,
+                                                   size_t max_size) const {
+  seal_open_block();
+  std::vector<LogEntry> entries;
+  size_t size = 0;
+  for (uint64_t ordinal = blocks_.get_end(); ordinal-- > blocks_.get_first() && size < max_size;) {
+    const Block& block = blocks_[ordinal];
+    if (block.get_end_index() <= first_index) break;
+    if (block.first_index > last_index) continue;
+    size += block.entries.bytes.size();
+    LogIndex index = block.get_end_index();
+    for (std::vector decoded = decode_entries(block.entries);
+         LogEntry & entry : decoded | std::views::reverse) {
+      if (--index <= last_index && index >= first_index) entries.push_back(std::move(entry));
+    }
+  }
+  std::ranges::reverse(entries);
+  return entries;
+}
+
 void EntryCache::truncate(LogIndex index) {
   seal_open_block();
   SlidingWindow<Block> kept_blocks;

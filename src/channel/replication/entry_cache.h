@@ -19,6 +19,8 @@ class EntryCache {
   void prepend(LogIndex first_index, std::vector<EncodedEntries> blocks);
   /// Returns about `max_size` bytes of entries from `first_index`, which must be cached or the end.
   EncodedEntries get_entries(LogIndex first_index, size_t max_size) const;
+  /// Returns about the last `max_size` bytes of the cached entries from `first_index` to `last_index`.
+  std::vector<LogEntry> get_last_entries(LogIndex first_index, LogIndex last_index, size_t max_size) const;
   /// Removes the entries at and after `index`, which becomes the end even if it is not cached.
   void truncate(LogIndex index);
   /// Removes the blocks that hold only entries before `index`.

@@ -73,6 +73,7 @@ void Replica::send_append_reply(NodeId peer, AppendReply reply) {
     reply.can_lead = reply.cut_off_mask == 0;
   }
   reply.is_complete = is_complete();
+  reply.is_busy = !environment_.work_budget.has_timely_loop_and_disk();
   reply.has_head = log_.get_last_index() != LogIndex{} && log_.has_head();
   environment_.send(peer, reply);
 }

@@ -107,6 +107,10 @@ class ReplicaLog {
   uint64_t get_truncation_count() const { return truncation_count_; }
   /// Returns cached entries from `first_index`, which may be one past the end.
   LogSuffix get_cached_suffix(LogIndex first_index, size_t max_size) const;
+  /// Returns about the last `max_size` bytes of the head up to `last_index`, as far as they are cached.
+  std::vector<LogEntry> get_cached_head(LogIndex last_index, size_t max_size) const {
+    return cache_.get_last_entries(find_head_base() + 1, last_index, max_size);
+  }
   /// Returns the suffix without entries that starts at `first_index`.
   LogSuffix get_empty_suffix(LogIndex first_index) const;
 

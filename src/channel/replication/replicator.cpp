@@ -25,6 +25,7 @@ void Replicator::update_followers() {
     followers_.push_back({.node = node,
                           .round = ++last_round_,
                           .next_index = log_.get_last_index() + 1,
+                          .has_head = is_voter(log_.get_membership(), node),
                           .shared_domain_count = environment_.count_shared_domains(node),
                           .healthy_time = environment_.now});
   }
@@ -259,6 +260,7 @@ void Replicator::handle_reply(NodeId peer, const AppendReply& reply) {
   follower->cut_off_mask = reply.cut_off_mask;
   follower->is_complete = reply.is_complete;
   follower->has_head = reply.has_head;
+  follower->is_busy = reply.is_busy;
   if (follower->mode == Mode::skipping) {
     follower->synced_index = reply.status == AppendStatus::synced ? reply.position.index : LogIndex{};
     return;

@@ -72,7 +72,8 @@ class Replicator {
     bool can_lead = false;
     CutOffMask cut_off_mask = 0;
     bool is_complete = false;
-    /// Assumed until its first reply.
+    bool is_busy = false;
+    /// Assumed of a voter until its first reply.
     bool has_head = true;
     ReplicaDuty duty = ReplicaDuty::holder;
     /// As of the last tick: too few others hold the entries, so it must not finish a drain.
@@ -125,6 +126,7 @@ class Replicator {
   bool has_all_entries(const Follower& follower) const;
   /// Returns the last entry that the leader and all healthy holders have synced.
   LogIndex find_held_index() const;
+  bool should_substitute(const Follower& follower) const;
   /// Starts or stops sending entries to each follower, as its duty and the holders' state require.
   void update_modes();
   void send_skip(Follower& follower);

@@ -101,11 +101,21 @@ void Replicator::check_holders() {
   if (holder_timer_.is_late() != was_late) update_modes();
 }
 
+// A busy follower gets no further load in place of a holder that is only slow, unless it is the faster one.
+bool Replicator::should_substitute(const Follower& follower) const {
+  const auto is_silent_holder = [this](const Follower& other) {
+    return other.duty == ReplicaDuty::holder && is_healthy(other) && !environment_.is_responsive(other.node);
+  };
+  return holder_timer_.is_late() && is_voter(log_.get_membership(), follower.node) &&
+         (!follower.is_busy || follower.synced_index > find_held_index() ||
+          std::ranges::any_of(followers_, is_silent_holder));
+}
+
 void Replicator::update_modes() {
   for (Follower& follower : followers_) {
     // A former holder continues until its successor has the history. After the end of the stream, no
     // publisher requests a takeover, so every voter needs the units that are not output yet.
-    const bool gets_entries = follower.duty == ReplicaDuty::holder || holder_timer_.is_late() ||
+    const bool gets_entries = follower.duty == ReplicaDuty::holder || should_substitute(follower) ||
                               log_.has_stream_end() ||
                               (follower.has_head && !has_all_copies_ && !follower.is_replaced);
     if (follower.duty != ReplicaDuty::holder)

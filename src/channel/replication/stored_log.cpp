@@ -74,17 +74,25 @@ void StoredLog::resume_reads(const std::function<bool(LogIndex)>& awaits_repair)
   }
 }
 
-void StoredLog::read_history(EntryId last_entry, Instant now,
+void StoredLog::read_history(const HistoryRequest& request, Instant now,
                              std::function<void(const HistoryReply&)> on_read) const {
+  const EntryId last_entry = request.last_entry;
+  const bool is_partial = request.chunk_share > 0 && request.chunk_share < 1;
+  const auto max_size = static_cast<size_t>((is_partial ? request.chunk_share : 1) * history_chunk_size);
   const LogOutline* outline = find_outline(last_entry);
   if (outline == nullptr || is_damaged(last_entry.index))
     return on_read(make_history_reply(last_entry, {}, now));
+  // A new holder fetches the head while commits wait for both disks.
+  if (has_standbys() && outline == &get_outline()) {
+    const std::vector<LogEntry> head = get_cached_head(last_entry.index, max_size);
+    if (!head.empty()) return on_read(make_history_reply(last_entry, head, now));
+  }
   LogIndex first_index = outline->get_base_index() + 1;
   for (const LogRange& range : get_damage()) {
     if (range.last_index < last_entry.index) first_index = std::max(first_index, range.last_index + 1);
   }
   store_.read_history(
-      get_channel(), first_index, last_entry.index, history_chunk_size,
+      get_channel(), first_index, last_entry.index, max_size,
       lifetime_.guard_callback([=, this, on_read = std::move(on_read)](const std::vector<LogEntry>& entries) {
         on_read(make_history_reply(last_entry, entries, now));
       }));

@@ -37,8 +37,9 @@ class StoredLog : public ReplicaLog {
   /// for their repair, and gets no entry if no peer has them.
   void read(LogIndex first_index, size_t max_size, ReadPriority priority,
             std::function<void(LogSuffix)> on_read) const;
-  /// Passes on the reply to a request for the entries that end with `last_entry`.
-  void read_history(EntryId last_entry, Instant now, std::function<void(const HistoryReply&)> on_read) const;
+  /// Passes on the reply to `request`.
+  void read_history(const HistoryRequest& request, Instant now,
+                    std::function<void(const HistoryReply&)> on_read) const;
 
   void prefetch_members() const {
     ReplicaLog::prefetch_members();

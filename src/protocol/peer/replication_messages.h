@@ -54,7 +54,7 @@ using CutOffMask = uint16_t;
 
 struct AppendReply {
   static constexpr MessageType type = 501;
-  static constexpr size_t base_field_count = 8;
+  static constexpr size_t base_field_count = 9;
   ChannelId channel = ChannelId::none;
   Term term{};
   uint32_t round = 0;
@@ -65,6 +65,8 @@ struct AppendReply {
   bool is_complete = false;
   /// The replica has entries, and the channel's state can be rebuilt from them.
   bool has_head = false;
+  /// Live entries wait for the sender's event loop or disk.
+  bool is_busy = false;
   /// Nonzero if nothing but this makes `can_lead` false.
   CutOffMask cut_off_mask = 0;
 };
@@ -169,6 +171,8 @@ struct HistoryRequest {
   EntryId last_entry;
   /// The sender leads, so viewers may be waiting.
   bool is_urgent = false;
+  /// The share of a whole chunk that the reply should have.
+  float chunk_share = 1;
 };
 
 struct HistoryReply {

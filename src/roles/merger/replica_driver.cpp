@@ -47,7 +47,7 @@ void ReplicaDriver::serve_history(NodeId peer, const HistoryRequest& request) {
                               context_.peers.get_state(peer).queued_size > history_chunk_size ||
                               !budget.try_start(OptionalWork::sent_history_chunk))))
     return send_reply(log_.make_history_reply(request.last_entry, {}, now));
-  log_.read_history(request.last_entry, now, send_reply);
+  log_.read_history(request, now, send_reply);
 }
 
 void ReplicaDriver::handle_tick() {
