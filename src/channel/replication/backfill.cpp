@@ -51,9 +51,12 @@ void Backfill::request_next_chunk(bool is_leader, bool blocks_election) {
     return log_.complete_history();
   if (environment_.is_store_congested || environment_.is_low_on_space) return;
 
+  // With standbys, most nodes lack the entries, so the search starts at the leader and stays where it
+  // succeeds.
+  if (log_.has_standbys() && holder_ == NodeId::none && !placement_.replicas.empty())
+    holder_ = placement_.replicas.front();
   if (const auto last = std::ranges::find(holders, holder_); last != holders.end())
-    std::ranges::rotate(holders, last + 1);
-  std::ranges::stable_partition(holders, [this](NodeId node) { return !unlikely_holders_.contains(node); });
+    std::ranges::rotate(holders, log_.has_standbys() && !has_holder_refused_ ? last : last + 1);
   // The coordinator lists former members until two voters hold the history.
   const bool is_needed = is_urgent || log_.has_standbys() || !placement_.retiring.empty();
   const Transfer transfer = is_head     ? Transfer::needed_head
@@ -71,6 +74,7 @@ void Backfill::request_next_chunk(bool is_leader, bool blocks_election) {
     }
     if (is_head) environment_.extend_head_copy();
     holder_ = node;
+    has_holder_refused_ = true;
     next_request_time_ = now + 2 * environment_.timing.get_stall_timeout();
     // Without a third copy, commits wait while either disk transfers the chunk.
     const float chunk_share = log_.has_standbys() && !is_urgent ? budget.get_window_share() : 1;
@@ -82,7 +86,8 @@ void Backfill::handle_reply(NodeId peer, const HistoryReply& reply) {
   const Instant now = environment_.now;
   if (peer == holder_) {
     slot_ = nullptr;
-    if (reply.entries.count == 0) fetch_ = nullptr;
+    has_holder_refused_ = reply.entries.count == 0;
+    if (has_holder_refused_) fetch_ = nullptr;
     next_request_time_ =
         now +
         (reply.has_entry && reply.entries.count == 0 ? environment_.timing.get_fast_retry_delay() : 0us);
@@ -94,9 +99,7 @@ void Backfill::handle_reply(NodeId peer, const HistoryReply& reply) {
   if (reply.last_entry != requested_entry_) return;
   if (reply.has_entry) {
     std::erase(absent_holders_, peer);
-    unlikely_holders_.erase(peer);
   } else {
-    if (log_.has_standbys()) unlikely_holders_.insert(peer);
     absent_holders_ = merge_nodes(std::move(absent_holders_), {peer});
     // `peer` may still fetch the entry, from a node that this one cannot reach.
     next_absent_request_time_ = now + environment_.timing.get_reply_timeout();

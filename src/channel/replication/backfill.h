@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "channel/replication/membership_change.h"
 #include "channel/replication/replica_environment.h"
 #include "channel/replication/replica_log.h"
@@ -31,13 +29,13 @@ class Backfill {
   /// The peer of the latest request, and the transfer slot that the request holds until its reply.
   NodeId holder_ = NodeId::none;
   std::shared_ptr<void> slot_;
+  /// That request has brought no entry so far.
+  bool has_holder_refused_ = false;
   /// From the WorkBudget, until the chunk is synced.
   std::shared_ptr<void> fetch_;
   /// The log's base, and the peers that lack that entry.
   EntryId requested_entry_;
   std::vector<NodeId> absent_holders_;
-  /// The peers that lacked the last entry for which they were asked, as a standby always does.
-  std::set<NodeId> unlikely_holders_;
   bool is_second_round_ = false;
   /// How far each peer has expired its log. One that is low on space does so early.
   std::map<NodeId, LogIndex> expired_indexes_;

@@ -129,7 +129,7 @@ TEST_F(ReplicaLogTest, CopiedHistoryExpiresWhenItsOriginalDoes) {
   EXPECT_EQ(copy.find_checkpoint(60, LogIndex{11}), std::nullopt);
   EXPECT_TRUE(copy.is_history_pending());
 
-  log.read_history(head.previous, Instant(13s),
+  log.read_history({.last_entry = head.previous}, Instant(13s),
                    [&](const HistoryReply& reply) { copy.add_history(reply, Instant(500s)); });
   sync();
   EXPECT_EQ(copy.find_checkpoint(60, LogIndex{11}), std::nullopt) << "a replay reads only synced entries";
@@ -149,7 +149,7 @@ TEST_F(ReplicaLogTest, HistoryWithinThePlayoutDelayIsCachedUntilItIsReleased) {
   head.base_membership.emplace();
   ASSERT_TRUE(copy.merge_suffix(head));
   copy.advance_commit_index(LogIndex{11});
-  log.read_history(head.previous, Instant(),
+  log.read_history({.last_entry = head.previous}, Instant(),
                    [&](const HistoryReply& reply) { copy.add_history(reply, Instant()); });
   sync();
   EXPECT_TRUE(copy.is_cached(LogIndex{7}));

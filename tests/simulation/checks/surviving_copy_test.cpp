@@ -185,6 +185,7 @@ TEST_F(SurvivingCopyTest, ViewersGetTheirReferencesIfTheJoinPointBeforeACutHasEx
 }
 
 TEST_F(SurvivingCopyTest, SparesCopyAnEndedShowWithoutAQuorum) {
+  plan.cluster.policy.payload_copy_count = 3;
   plan.cluster.node_counts[Role::merger] = 5;
   start_run();
   const std::vector<SimulatedNode*> replicas = list_replicas();
