@@ -273,6 +273,8 @@ void Replicator::handle_reply(NodeId peer, const AppendReply& reply) {
     follower->synced_index = std::min(follower->synced_index, reply.position.index);
     rewind_follower(*follower, Mode::catching_up, log_.find_possible_match(reply.position).index + 1);
   } else {
+    if (follower->can_lead && reply.position.index > follower->synced_index)
+      follower->healthy_time = environment_.now;
     follower->synced_index = std::max(follower->synced_index, reply.position.index);
     if (follower->synced_index + 1 >= follower->next_index && !follower->is_reading) {
       follower->next_index = follower->synced_index + 1;

@@ -80,7 +80,7 @@ class Replicator {
     bool has_needed_copy = false;
     /// Of ReplicaEnvironment::count_shared_domains.
     int shared_domain_count = 0;
-    /// When it was last caught up and able to lead.
+    /// When it was last able to lead, and caught up or making progress.
     Instant healthy_time;
     /// It has failed, and another follower has become a holder in its place.
     bool is_replaced = false;

@@ -15,7 +15,7 @@ void Replicator::sort_followers() {
   });
 }
 
-// A substitute covers a shorter failure, without a copy of the history.
+// A substitute covers a shorter failure or a slow holder, without a copy of the history.
 bool Replicator::is_healthy(const Follower& follower) const {
   return environment_.now - follower.healthy_time < environment_.timing.get_reply_timeout();
 }
