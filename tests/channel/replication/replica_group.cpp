@@ -46,8 +46,10 @@ const char* get_state_name(const Replica& replica) {
 
 struct MessageFormatter {
   std::string operator()(const Append& message) const {
-    return fmt::format("Append term={} {} commit={}", format_term(message.term), format_range(message.suffix),
-                       message.commit_index);
+    constexpr std::array duty_names{"", " substitute", " standby"};
+    return fmt::format("Append term={} {} commit={}{}", format_term(message.term),
+                       format_range(message.suffix), message.commit_index,
+                       duty_names.at(to_integer(message.duty)));
   }
   std::string operator()(const AppendReply& message) const {
     constexpr std::array names{"synced", "mismatch", "not_ready"};
@@ -118,6 +120,15 @@ std::string ReplicaGroup::run_command(const std::string& line) {
          nodes_.clear();
          placement_ = {};
          publish_placement(arguments);
+       }},
+      {"copies",
+       [&] {
+         config_.payload_copy_count = arguments.at(0);
+         run_command("init 1 2 3");
+       }},
+      {"share_zone",
+       [&] {
+         nodes_in_shared_zone_ = {NodeId{arguments.at(0)}, NodeId{arguments.at(1)}};
        }},
       {"place", [&] { publish_placement(arguments); }},
       {"take_over", [&] { publish_generation(arguments); }},
@@ -192,9 +203,13 @@ void ReplicaGroup::add_replicas(const std::vector<uint64_t>& replicas) {
                        .is_suspected = node.suspected_peers.contains(peer),
                        .is_lost = lost_nodes_.contains(peer)};
     };
+    const auto count_shared_domains = [this, id](NodeId peer) {
+      return nodes_in_shared_zone_ == std::set{id, peer} ? 1 : 0;
+    };
     node.environment = {.self = id,
                         .get_peer_state = get_peer_state,
                         .is_avoided = [this](NodeId peer) { return avoided_nodes_.contains(peer); },
+                        .count_shared_domains = count_shared_domains,
                         .now = now_,
                         .generate_random = std::mt19937_64(to_integer(id))};
     node.synced_state = placement_.version == 1
@@ -206,7 +221,7 @@ void ReplicaGroup::add_replicas(const std::vector<uint64_t>& replicas) {
 
 void ReplicaGroup::start_replica(Node& node) {
   StoredReplica stored{.channel = ChannelId{1},
-                       .config = {.retention = 60s},
+                       .config = config_,
                        .state = node.synced_state,
                        .last_index = node.synced_state.base.last_removed.index};
   for (const auto& [index, entry] : node.synced_entries) {

@@ -10,6 +10,8 @@ namespace tracksplit {
 /// the founding voters.
 ///
 ///   init NODE...        starts over with these voters
+///   copies COUNT        starts over with this number of payload copies
+///   share_zone A B      puts two nodes in one zone, before a leader is elected
 ///   run MS              ticks the running nodes every 10 ms and settles, without printing messages
 ///   tick NODE MS        advances the time, and ticks one node
 ///   settle              syncs and delivers until nothing moves, and prints each message
@@ -65,6 +67,8 @@ class ReplicaGroup {
   std::map<NodeId, Node> nodes_;
   std::set<NodeId> lost_nodes_;
   std::set<NodeId> avoided_nodes_;
+  std::set<NodeId> nodes_in_shared_zone_;
+  ChannelConfig config_;
   Placement placement_;
   Instant now_;
   std::string output_;
