@@ -45,6 +45,9 @@ Duration get_max_network_delay(OptionalWork work) {
 }  // namespace
 
 void WorkBudget::update_load(Instant now, const LiveLoad& load) {
+  if (load.disk_delay == 0us || load_.disk_delay == 0us) last_timely_disk_time_ = now;
+  if (const Duration duration = now - last_timely_disk_time_; duration > contention_time)
+    disk_saturation_end_time_ = now + std::min(pause_per_delay * duration, congestion_hold_time);
   now_ = now;
   load_ = load;
   copy_limiter_.update_limit(now,

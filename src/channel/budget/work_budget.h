@@ -51,6 +51,10 @@ class WorkBudget {
 
   bool has_timely_loop_and_disk() const { return load_.loop_delay == 0us && load_.disk_delay == 0us; }
 
+  /// Live units have recently waited for the disk for a long time without a break. History with standbys then
+  /// pauses, because commits could not avoid the two disks that copy it.
+  bool is_disk_nearly_saturated() const { return now_ < disk_saturation_end_time_; }
+
   bool may_start(OptionalWork work) const;
   void record_start(OptionalWork work) { start_times_[to_integer(work)] = now_; }
   bool try_start(OptionalWork work);
@@ -98,6 +102,8 @@ class WorkBudget {
   /// How many may be in progress. It grows by one with each round of fetches that delays nothing.
   float window_ = 1;
   Instant next_restore_time_;
+  Instant last_timely_disk_time_;
+  Instant disk_saturation_end_time_;
   Instant congestion_end_time_;
   Instant contention_end_time_;
   Instant needed_contention_end_time_;

@@ -50,6 +50,9 @@ void Backfill::request_next_chunk(bool is_leader, bool blocks_election) {
       std::ranges::all_of(holders, [&](NodeId node) { return is_absent(node) || !environment_.is_up(node); }))
     return log_.complete_history();
   if (environment_.is_store_congested || environment_.is_low_on_space) return;
+  // Without a third copy, commits wait while either disk transfers a chunk.
+  const bool yields_to_commits = log_.has_standbys() && !is_head && !is_critical;
+  if (yields_to_commits && budget.is_disk_nearly_saturated()) return;
 
   // With standbys, most nodes lack the entries, so the search starts at the leader and stays where it
   // succeeds.
@@ -64,6 +67,7 @@ void Backfill::request_next_chunk(bool is_leader, bool blocks_election) {
                                         : Transfer::history;
   for (const NodeId node : holders) {
     if (!environment_.is_up(node) || (is_absent(node) && now < next_absent_request_time_)) continue;
+    if (is_head) environment_.extend_head_copy();
     slot_ = environment_.transfer_slots.acquire_slot(node, transfer);
     if (slot_ == nullptr) continue;
     if (!is_critical)
@@ -72,12 +76,10 @@ void Backfill::request_next_chunk(bool is_leader, bool blocks_election) {
       slot_ = nullptr;
       return;
     }
-    if (is_head) environment_.extend_head_copy();
     holder_ = node;
     has_holder_refused_ = true;
     next_request_time_ = now + 2 * environment_.timing.get_stall_timeout();
-    // Without a third copy, commits wait while either disk transfers the chunk.
-    const float chunk_share = log_.has_standbys() && !is_urgent ? budget.get_window_share() : 1;
+    const float chunk_share = yields_to_commits ? budget.get_window_share() : 1;
     return environment_.send(node, HistoryRequest{log_.get_channel(), base, is_urgent, chunk_share});
   }
 }

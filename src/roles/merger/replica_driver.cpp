@@ -44,6 +44,7 @@ void ReplicaDriver::serve_history(NodeId peer, const HistoryRequest& request) {
   WorkBudget& budget = context_.environment.work_budget;
   if (!budget.has_copy_bandwidth() ||
       (!request.is_urgent && (context_.environment.is_copying_head() ||
+                              (log_.has_standbys() && budget.is_disk_nearly_saturated()) ||
                               context_.peers.get_state(peer).queued_size > history_chunk_size ||
                               !budget.try_start(OptionalWork::sent_history_chunk))))
     return send_reply(log_.make_history_reply(request.last_entry, {}, now));
