@@ -83,6 +83,7 @@ class SurvivingCopyTest : public ScriptedRunTest {
 };
 
 TEST_F(SurvivingCopyTest, EndedShowIsServedWhileOnlyOneMergerRuns) {
+  plan.cluster.policy.payload_copy_count = 3;
   plan.cluster.node_counts[Role::merger] = 3;
   plan.cluster.policy.retention = 10s;
   start_run();
