@@ -81,12 +81,9 @@ With both rules, the eight runs lost nothing, and had 140 cuts instead of 179. T
 On an idle machine, in three runs that alternated with release 0.4.0, the longest gap of `triple_failure` fell from 1,083 to 1,148 ms to 525 to 562 ms. Its p99 rose from 40 to 50 ms to 95 to 250 ms, probably because replayed units now reach
 viewers late instead of being salvaged or skipped. The longest gap of `dense_tls`, which has a double failure, was 156 to 324 ms. The change did not make `src` smaller: the branch had about 300 more lines than the fork when it was merged, with some lines of other work.
 
+Later work [traced the remaining failures](simulator-failures.md), [completed the replay](deferred-payloads.md) and [made archives readable](reading-archives.md).
+
 ## Not solved
 
-- Seed 215 of `shortages_and_faults` has 74 takeovers with a cut, and announces the loss of 1,329 units. Takeovers can still repeat during a shortage.
-- If the keyframe before a cut is lost with the history, the splice drops the frames up to the next one. Viewers are told, but no `LossRecord` names them.
 - A generation that cuts while congestion has broken its links to the holders, and then commits, loses what the rings cannot replay. So does one whose absent voters prevent the proof, or whose appends have made the only
   holder archive its replica.
-- Nothing serves an archived replica, so units that were lost to viewers stay on a disk and out of reach. A recorder could fetch them.
-- A takeover without a survivor drops the history, also if the three mergers were only paused.
-- Two of 300 `shortages_and_faults` seeds fail a safety check, and were not analysed: in seed 80 a `LossRecord` names one audio unit that a merger held, and in seed 215 a viewer gets one caption twice.

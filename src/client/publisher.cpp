@@ -11,6 +11,7 @@
 #include "client/unit_window.h"
 #include "protocol/client/backup_messages.h"
 #include "protocol/client/cue_messages.h"
+#include "protocol/client/seal_message.h"
 
 namespace tracksplit {
 namespace {
@@ -101,6 +102,7 @@ class Publisher::Impl {
     ++session_.attempt;
     is_request_hedged_ = is_streaming_;
     if (options_.is_backup) server.send(PublishAsWaitingBackup{awaited_incarnation_});
+    if (seal_term_ > settled_.term) server.send(PublishSeal{seal_term_});
     server.send(PublishRequest{.channel = options_.channel.to_client_format(),
                                .token = options_.renew_token
                                             ? options_.renew_token(options_.channel.name, options_.token)
@@ -121,8 +123,8 @@ class Publisher::Impl {
     // This frame may have made a hedge the current connection, which gets no unit before its acceptance.
     if (!connection_.is_accepted()) is_streaming_ = false;
     dispatch_frame<PublishAck, PublishAccepted, PublishWaiting, AwaitedIncarnation, PublishDelayed,
-                   PublishTerm, PublishReplayRequest, ChannelSuspension, PublishRetention, PublishCueOutcome>(
-        frame, [this](const auto& message) { handle_message(message); });
+                   PublishTerm, PublishReplayRequest, ChannelSuspension, PublishRetention, PublishCueOutcome,
+                   PublishSeal>(frame, [this](const auto& message) { handle_message(message); });
     notify_handler();
   }
 
@@ -132,6 +134,8 @@ class Publisher::Impl {
   }
 
   void handle_message(const PublishTerm& message) { settled_.term = std::max(settled_.term, message.term); }
+
+  void handle_message(const PublishSeal& seal) { seal_term_ = std::max(seal_term_, seal.term); }
 
   void handle_message(const PublishReplayRequest& request) {
     for (StampedUnit& stamped : ring_.list_units(request))
@@ -249,6 +253,7 @@ class Publisher::Impl {
   void restart_session() {
     session_ = {.id = generate_session_id(), .first_sequence = settled_.end_sequence};
     settled_ = {.end_sequence = session_.first_sequence};
+    seal_term_ = {};
     rejected_ranges_.clear();
     ring_ = {};
   }
@@ -306,6 +311,7 @@ class Publisher::Impl {
   ChannelId awaited_incarnation_ = ChannelId::none;
   /// See PublishRequest.
   SettledInput settled_;
+  Term seal_term_{};
   PerSource<std::optional<SourceTime>> acknowledged_timestamps_;
 
   UnitWindow window_;

@@ -6,6 +6,7 @@
 #include "base/core/check.h"
 #include "base/net/frame_splitter.h"
 #include "protocol/client/cue_messages.h"
+#include "protocol/client/seal_message.h"
 #include "protocol/peer/activity_messages.h"
 #include "protocol/peer/channel_rank.h"
 #include "protocol/peer/control_messages.h"
@@ -76,7 +77,7 @@ constexpr auto all_message_checks = message_checks<
     CheckStage, CheckStageReply, ReportActivity, RepeatActivity, ReportUnreachable, EventQuery, EventPage,
     WatchNames, WatchConfirmed, FetchName, NameEntries, ViewBuckets, MergerChannels, BundleCues,
     TimelineUpdate, PublishCue, PublishCueOutcome, PublishKeptCue, SubmitCue, InputCue, InputCueOutcome,
-    ReplayCues, PayloadRequest, PayloadReply, VideoReferences, ReadHolder, LogEntry>;
+    ReplayCues, PayloadRequest, PayloadReply, VideoReferences, ReadHolder, PublishSeal, LogEntry>;
 
 /// Returns the frames of `stream`, encoded again, and the text of the error that ended it.
 std::string split_stream(const Bytes& stream, size_t read_size) {

@@ -12,6 +12,9 @@ constexpr BundleIndex max_index_difference = 64;
 /// For a cut without a bound: exceeds the bundles of a replay.
 constexpr BundleIndex max_splice_bundle_count = 4096;
 
+/// Exceeds the time in which a log catches up on the longest replay.
+constexpr Duration max_skip_time = 40s;
+
 bool has_media_timestamp(const TrackTimestamps& timestamps) { return timestamps.frame || timestamps.packet; }
 
 // Its remaining bundles may have units that the later generation lacks.
@@ -148,6 +151,13 @@ std::optional<ReadResult> skip_repeated_bundles(ViewerPosition& position) {
   for (BundleIndex index = first_bundle; index < feed.get_cache()->get_received_end(output_index);
        position.set_next_bundle(++index)) {
     if (!splice.skip_bundle(*feed.get_cache(), output_index, index)) return std::nullopt;
+  }
+  if (!feed.get_range() && position.get_next_bundle() != first_bundle &&
+      position.measure_skip_time() > max_skip_time) {
+    return Error{
+        .code = ErrorCode::cursor_expired,
+        .message = fmt::format("the timestamps of the request are still ahead of incarnation={} after {} s",
+                               to_integer(position.get_generation()), max_skip_time / 1s)};
   }
   if (position.is_beyond_range() || (feed.get_archive() && feed.is_replaced())) return ReadAgain{};
   // Only an accepted viewer is told of these states.

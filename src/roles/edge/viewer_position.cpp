@@ -39,6 +39,7 @@ void ViewerPosition::start_generation(ChannelId generation, BundleRange margin,
   next_bundle_ = left_cursor_.next_bundle;
   margin_ = margin;
   search_start_.reset();
+  skip_time_ = 0us;
   request_.last_timestamps = last_timestamps;
   get_encoder().start_splice(Splice(last_timestamps));
   attach_to_feed(*feed_);
@@ -47,6 +48,12 @@ void ViewerPosition::start_generation(ChannelId generation, BundleRange margin,
 BundleIndex ViewerPosition::measure_search_distance(BundleIndex index) {
   if (!search_start_) search_start_ = std::min(left_cursor_.next_bundle, feed_->get_cache()->get_video_end());
   return *search_start_ - std::min(index, *search_start_);
+}
+
+Duration ViewerPosition::measure_skip_time() {
+  const Instant now = context_.runtime.get_observed_time();
+  return skip_time_ +=
+         std::min(now - std::exchange(last_skip_time_, now), default_timing.get_stall_timeout());
 }
 
 void ViewerPosition::end_search(BundleIndex index) {

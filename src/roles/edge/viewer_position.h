@@ -41,6 +41,8 @@ class ViewerPosition {
   void start_generation(ChannelId generation, BundleRange margin, const TrackTimestamps& last_timestamps);
   /// Returns how far the search has come back, from its first bundle in the log to `index`.
   BundleIndex measure_search_distance(BundleIndex index);
+  /// Call it whenever the seek has passed new bundles. Returns for how long those have kept arriving.
+  Duration measure_skip_time();
   /// Seeks from `index`, or from the margin if that is later.
   void end_search(BundleIndex index);
   /// For a viewer whose bundle is unavailable: returns true if the splice can start at another one.
@@ -112,9 +114,11 @@ class ViewerPosition {
   size_t output_index_ = 0;
   /// The feed's bundles from here to the next one have been sent.
   BundleIndex first_sent_bundle_ = 0;
-  /// These three are valid while searching or seeking.
+  /// These five are valid while searching or seeking.
   Cursor left_cursor_;
   std::optional<BundleIndex> search_start_;
+  Duration skip_time_{};
+  Instant last_skip_time_;
   BundleRange margin_;
   ChannelId channel_ = ChannelId::none;
   ChannelId generation_ = ChannelId::none;

@@ -54,7 +54,7 @@ void LeaderStream::close(bool should_notify) {
 }
 
 void LeaderStream::seal(Term term) {
-  seal_term_ = term;
+  seal_term_ = std::max(seal_term_, term);
   if (!is_answered_ || get_leader_term() < term) close(true);
 }
 

@@ -48,10 +48,10 @@ void PublisherConnection::handle_frame(const Frame& frame) {
   try {
     const bool is_known = dispatch_frame<PublishUnit, PublishRequest, PublishEnd, Heartbeat,
                                          PublishAsWaitingBackup, PublishAsContinuation, PublishReplayUnit,
-                                         PublishReplayEnd, PublishCue, PublishKeptCue>(
+                                         PublishReplayEnd, PublishCue, PublishKeptCue, PublishSeal>(
         frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
     if (!is_known)
-      throw ProtocolError("an ingest accepts only the types 2, 10, 12, 14, 15, 17, 42, 44, 47 and 49");
+      throw ProtocolError("an ingest accepts only the types 2, 10, 12, 14, 15, 17, 39, 42, 44, 47 and 49");
   } catch (const ProtocolError& error) {
     reject_input({.code = ErrorCode::malformed_message,
                   .message = fmt::format("invalid message of type={}: {}", frame.type, error.what())});
@@ -192,9 +192,22 @@ void PublisherConnection::attach_channel(ChannelId channel) {
   }
   set_state(State::awaiting_leader);
   attachment_.emplace(context_, id_, channel, request_, is_backup(), *writer_);
+  if (is_resuming()) attachment_->stream.seal(seal_term_);
   if (conflict_) attachment_->stream.mark_as_probe();
   for (const PublishKeptCue& kept : std::exchange(early_cues_, {})) attachment_->cues.handle_message(kept);
   attachment_->open_closed_stream();
+}
+
+// This ingest may fail with its seal, and the publisher may then reach one that only knows the replaced
+// mergers.
+void PublisherConnection::handle_channel_change() {
+  const ChannelEntry* entry = context_.directory.find_channel(attachment_->get_channel());
+  if (entry != nullptr && request_.settled && state_ == State::accepted &&
+      entry->get_generation_term() > seal_term_) {
+    seal_term_ = entry->get_generation_term();
+    send(PublishSeal{seal_term_});
+  }
+  attachment_->monitor.follow_entry();
 }
 
 void PublisherConnection::report_conflict() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/client/seal_message.h"
 #include "roles/ingest/backup_wait.h"
 #include "roles/ingest/channel_attachment.h"
 #include "roles/ingest/channel_resolver.h"
@@ -18,7 +19,7 @@ class PublisherConnection {
   // These require an attachment to a channel.
   void handle_leader(Link& link) { attachment_->open_stream(link); }
   void handle_leader_loss(bool is_link_open) { attachment_->stream.close(is_link_open); }
-  void handle_channel_change() { attachment_->monitor.follow_entry(); }
+  void handle_channel_change();
 
   template <class Message>
   void handle_leader_message(const Message& message) {
@@ -71,6 +72,7 @@ class PublisherConnection {
   void handle_message(PublishRequest&& request);
   void handle_message(PublishUnit&& message);
   void handle_message(PublishEnd&&);
+  void handle_message(PublishSeal&& message) { seal_term_ = message.term; }
   void handle_message(PublishReplayUnit&& message);
   void handle_message(PublishReplayEnd&& message);
   void handle_message(PublishCue&& message);
@@ -123,6 +125,8 @@ class PublisherConnection {
   std::optional<PublisherWriter> writer_;
   State state_ = State::awaiting_request;
   PublishRequest request_;
+  /// The last PublishSeal, in either direction.
+  Term seal_term_{};
   NameWatch name_watch_;
   PublisherAccess access_{context_.directory, context_.options.publish_policy};
   BackupWait backup_;

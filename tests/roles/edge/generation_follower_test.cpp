@@ -395,6 +395,21 @@ TEST_P(TakeoverViewerTest, ViewerAheadOfTheEdgeWaitsForItsGeneration) {
   expect_each_unit_from(playback, 30);
 }
 
+TEST_P(TakeoverViewerTest, ViewerThatStaysAheadOfTheLogGetsAnError) {
+  stall_at(50);
+  take_over(second_generation, 40, 50);
+  const Playback& playback = start_playback(make_resumption(first_channel, 100'000));
+  simulation.run_for(10s);
+  // A pause of the output does not count.
+  channel.is_stalled = {true, true};
+  simulation.run_for(40s);
+  channel.is_stalled = {};
+  simulation.run_for(20s);
+  EXPECT_FALSE(playback.is_finished);
+  simulation.run_for(15s);
+  EXPECT_EQ(playback.final_error, ErrorCode::cursor_expired);
+}
+
 TEST_P(TakeoverViewerTest, RelayedEdgesFollowTheTakeoverAndReturnToTheTree) {
   edge.crash();
   view.nodes.erase(NodeId{101});

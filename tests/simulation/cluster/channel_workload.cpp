@@ -42,7 +42,9 @@ void ChannelWorkload::add_live_viewer() {
 }
 
 void ChannelWorkload::add_late_reader() {
-  if (incarnations_.size() == 1) add_viewer(0, Cursor{current_incarnation_, 0});
+  if (incarnations_.size() != 1) return;
+  add_viewer(0, Cursor{current_incarnation_, 0});
+  late_reader_ = &viewers_.back();
 }
 
 void ChannelWorkload::restart_publisher() {
@@ -80,6 +82,13 @@ void ChannelWorkload::end_stream() {
   stream_end_time_ = simulation_.get_time();
   generator_.reset();
   publisher_->finish();
+}
+
+bool ChannelWorkload::are_live_clients_finished() const {
+  const auto is_finished = [this](const ViewerRecord& record) {
+    return record.is_finished || &record == late_reader_;
+  };
+  return is_publisher_finished_ && std::ranges::all_of(viewers_, is_finished);
 }
 
 bool ChannelWorkload::is_finished() const {

@@ -101,6 +101,8 @@ class ChannelWorkload {
   bool is_refused() const { return lacks_capacity_ && incarnations_.empty(); }
   bool is_publisher_finished() const { return is_publisher_finished_; }
   bool is_finished() const;
+  /// The same, apart from a late reader.
+  bool are_live_clients_finished() const;
   /// Reports the clients that have not finished, and the units that a viewer lacks.
   void check_end_state();
 
@@ -150,6 +152,7 @@ class ChannelWorkload {
   bool is_publisher_finished_ = false;
   bool lacks_capacity_ = false;
   std::deque<ViewerRecord> viewers_;
+  const ViewerRecord* late_reader_ = nullptr;
   /// The GenerationRecords and LossRecords that some disk has synced.
   std::set<std::pair<ChannelId, EntryId>> handled_entries_;
 };

@@ -129,7 +129,12 @@ void ClusterRun::finish_channels() {
     workload.end_stream();
   }
   const auto is_finished = [this] { return std::ranges::all_of(workloads_, &ChannelWorkload::is_finished); };
-  wait_until(is_finished, end_timeout + long_delay);
+  const auto is_live_finished = [this] {
+    return std::ranges::all_of(workloads_, &ChannelWorkload::are_live_clients_finished);
+  };
+  // A late reader must be faster than the broadcast was.
+  if (wait_until(is_live_finished, end_timeout + long_delay))
+    wait_until(is_finished, std::max(end_timeout + long_delay, simulation_.get_time()));
   if (!violations_.empty()) return;
   for (ChannelWorkload& workload : workloads_) workload.check_end_state();
 }
