@@ -11,6 +11,7 @@
 #include "protocol/peer/replay_messages.h"
 #include "protocol/peer/replication_messages.h"
 #include "protocol/peer/stream_messages.h"
+#include "simulation/cluster/traffic_log.h"
 
 namespace tracksplit {
 namespace {
@@ -102,36 +103,6 @@ void log_entry(NodeId, ChannelId channel, LogIndex index, const LogEntry& entry)
                 describe_value(entry.record));
 }
 
-/// Logs once a second what the nodes have sent.
-class TrafficLog {
- public:
-  explicit TrafficLog(const Simulation& simulation) : simulation_(simulation) {}
-
-  void operator()(const SimulatedRuntime& sender, const SimulatedRuntime&, const Frame& frame) {
-    if (const int64_t second = simulation_.get_time() / 1s; std::exchange(second_, second) != second) {
-      spdlog::info("traffic in Mbit: by_message_type={} by_sender={}", take_megabits(sizes_by_type_),
-                   take_megabits(sizes_by_sender_));
-    }
-    sizes_by_type_[std::to_string(frame.type)] += frame.body.size();
-    sizes_by_sender_[sender.get_name()] += frame.body.size();
-  }
-
- private:
-  static std::string take_megabits(std::map<std::string, uint64_t>& sizes) {
-    std::vector<std::string> parts;
-    for (const auto& [name, size] : std::exchange(sizes, {})) {
-      if (const uint64_t megabits = size * 8 / 1'000'000)
-        parts.push_back(fmt::format("{}:{}", name, megabits));
-    }
-    return fmt::format("[{}]", fmt::join(parts, " "));
-  }
-
-  const Simulation& simulation_;
-  int64_t second_ = 0;
-  std::map<std::string, uint64_t> sizes_by_type_;
-  std::map<std::string, uint64_t> sizes_by_sender_;
-};
-
 }  // namespace
 
 ReplayLog::ReplayLog(Simulation& simulation, SimulatedCluster& cluster, bool logs_frames) {
@@ -140,7 +111,7 @@ ReplayLog::ReplayLog(Simulation& simulation, SimulatedCluster& cluster, bool log
   spdlog::set_formatter(std::move(formatter));
   spdlog::set_level(spdlog::level::debug);
   cluster.add_entry_observer(log_entry);
-  simulation.get_network().add_frame_observer(TrafficLog(simulation));
+  simulation.get_network().add_frame_observer(TrafficLog(simulation, cluster));
   if (logs_frames) simulation.get_network().add_frame_observer(log_frame);
 }
 
