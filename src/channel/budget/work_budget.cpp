@@ -50,6 +50,7 @@ void WorkBudget::update_load(Instant now, const LiveLoad& load) {
     disk_saturation_end_time_ = now + std::min(pause_per_delay * duration, congestion_hold_time);
   now_ = now;
   load_ = load;
+  if (load.disk_delay > max_fetch_time / 2) slow_disk_end_time_ = now + history_interval;
   copy_limiter_.update_limit(now,
                              load.network_delay > get_max_network_delay(OptionalWork::sent_history_chunk));
   if (load.network_delay > get_max_network_delay(OptionalWork::move))
@@ -71,7 +72,16 @@ Duration WorkBudget::get_start_interval(OptionalWork work) const {
 }
 
 bool WorkBudget::may_start(OptionalWork work) const {
-  return now_ - start_times_[to_integer(work)] >= get_start_interval(work);
+  using enum OptionalWork;
+  const auto get_age = [this](OptionalWork kind) { return now_ - start_times_[to_integer(kind)]; };
+  // On a slow disk, live units must not wait for a chunk of history in each direction at once.
+  if (now_ < slow_disk_end_time_) {
+    if (work == sent_history_chunk && !last_fetch_.expired()) return false;
+    if (work == fetched_history_chunk && get_age(sent_history_chunk) < history_interval / 3 &&
+        get_age(work) < 2 * history_interval)
+      return false;
+  }
+  return get_age(work) >= get_start_interval(work);
 }
 
 bool WorkBudget::try_start(OptionalWork work) {
@@ -134,6 +144,7 @@ std::shared_ptr<void> WorkBudget::add_fetch() {
   window_ = std::min(window_ + 1 / (window_ + 1), max_window);
   const auto fetch = std::make_shared<Instant>(now_);
   fetches_.push_back(fetch);
+  last_fetch_ = fetch;
   return fetch;
 }
 

@@ -97,6 +97,8 @@ class WorkBudget {
   ChannelId head_channel_ = ChannelId::none;
   /// The start time of each fetch in progress.
   std::vector<std::weak_ptr<Instant>> fetches_;
+  /// It stays set however long that fetch takes.
+  std::weak_ptr<Instant> last_fetch_;
   /// The time of the latest chunk of each head that is being sent.
   std::vector<std::weak_ptr<Instant>> sent_heads_;
   /// How many may be in progress. It grows by one with each round of fetches that delays nothing.
@@ -105,6 +107,7 @@ class WorkBudget {
   Instant last_timely_disk_time_;
   Instant disk_saturation_end_time_;
   Instant congestion_end_time_;
+  Instant slow_disk_end_time_;
   Instant contention_end_time_;
   Instant needed_contention_end_time_;
 };

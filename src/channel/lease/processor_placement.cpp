@@ -12,20 +12,28 @@ namespace {
 constexpr Duration penalty_duration = 2 * default_timing.close_timeout;
 /// A processor that has just joined or woken must stay up this long before tracks move to it.
 constexpr Duration min_uptime_for_moves = default_timing.get_stall_timeout();
-/// How long an inherited lease stays on a processor outside this merger's window. The previous leader often
-/// restarts and takes the channel back within this time, which makes the move unnecessary.
-constexpr Duration inherited_lease_move_delay = 30s;
+/// How long a lease stays on a processor outside this merger's window or zone. The leadership often returns
+/// within this time, which makes the move unnecessary.
+constexpr Duration return_delay = 30s;
+/// After such leases have found no better processor.
+constexpr Duration return_retry_delay = 5s;
 /// Moves start when a processor is this far, relatively, from the mean utilization.
 constexpr double imbalance_threshold = 0.2;
+constexpr size_t min_local_replay_processor_count = 3;
 constexpr uint32_t max_warming_count_per_processor = 8;
 /// A renderer is small if one of its lanes costs this many times more.
 constexpr uint64_t small_renderer_ratio = 8;
 /// Up to this utilization a replay finds an idle core.
 constexpr double max_idle_utilization = 0.5;
 
-/// A processor of the merger's own zone counts as this much less loaded. It is below imbalance_threshold, so
-/// it starts no move.
-constexpr double own_zone_discount = 0.15;
+/// Leases return to this merger's zone only up to this utilization, so that none moves back and forth.
+constexpr double max_return_utilization = 0.4;
+/// Idle processors lose nothing by a smaller imbalance than this factor.
+constexpr double min_idle_imbalance_ratio = 1.75;
+/// A first lease on an idle processor counts as this many, up to this utilization, so that a merger's
+/// messages batch on few links.
+constexpr uint64_t new_link_track_count = 5;
+constexpr double max_new_link_utilization = 0.02;
 
 /// What the processor will have reserved once the offers and moves in progress are complete.
 LeaseUsage predict_usage(const ProcessorView& processor) {
@@ -92,14 +100,19 @@ bool displaces_lane(const ProcessorView& processor, const PlacementRequest& requ
       });
 }
 
+LeaseUsage get_added_usage(const ProcessorView& processor, const PlacementRequest& request) {
+  const LeaseUsage added{request.cost_microcores, 1};
+  return request.reservation == Reservation::duplicate
+             ? added + processor.load->duplicates + processor.offered_duplicates
+             : added;
+}
+
 /// The processor with the lowest score is preferred.
 std::tuple<double, uint64_t, uint64_t> compute_score(const ProcessorView& processor,
-                                                     const PlacementRequest& request) {
+                                                     const PlacementRequest& request, bool is_new_link) {
   const uint64_t hash = combine_keys(request.spreading_key, to_integer(processor.entry.id));
   if (request.reservation == Reservation::standby) return {0, 0, hash};
-  LeaseUsage added{request.cost_microcores, 1};
-  if (request.reservation == Reservation::duplicate)
-    added = added + processor.load->duplicates + processor.offered_duplicates;
+  const LeaseUsage added = get_added_usage(processor, request);
   // All mergers react to a failure at once and see the same least loaded processor, where their replays would
   // queue. Each therefore takes the processors with idle cores in turn.
   if (request.has_replay && predict_busy_share(processor, added) <= max_idle_utilization)
@@ -107,10 +120,14 @@ std::tuple<double, uint64_t, uint64_t> compute_score(const ProcessorView& proces
   // Small renderers would all gather on the processor that has one lane fewer, and fill the space for it.
   if (request.cost_microcores * small_renderer_ratio < request.lane_microcores) return {1, 0, hash};
   const double utilization = compute_utilization(processor, added);
-  // A second copy or a failover must not depend on the leader's zone, and a busy pool needs the even spread.
-  const bool prefers_zone = processor.is_in_own_zone && request.reservation == Reservation::planned &&
-                            utilization <= max_idle_utilization;
-  return {prefers_zone ? utilization * (1 - own_zone_discount) : utilization, 0, 0};
+  if (!is_new_link || request.reservation != Reservation::planned) return {utilization, 0, 0};
+  const double link_cost = to_share(processor, new_link_track_count * request.cost_microcores);
+  return {utilization + std::min(link_cost, max_new_link_utilization), 0, 0};
+}
+
+bool is_idle_and_local(const ProcessorView& processor, const PlacementRequest& request) {
+  return processor.is_in_own_zone && !processor.load->is_saturated && !displaces_lane(processor, request) &&
+         compute_utilization(processor, get_added_usage(processor, request)) <= max_idle_utilization;
 }
 
 bool is_usable(const ProcessorView& processor) {
@@ -121,9 +138,15 @@ bool is_lowest_priority(const ProcessorView& processor, Instant now) {
   return now < processor.penalty_end || (processor.load && processor.load->is_loading);
 }
 
-bool must_move_lease(const ProcessorView& processor, Instant now) {
-  return processor.entry.is_avoided ||
-         (processor.is_inherited && now - processor.dial_time > inherited_lease_move_delay);
+bool takes_part_in_moves(const ProcessorView& processor, Instant now) {
+  return is_usable(processor) && !is_lowest_priority(processor, now) && !processor.entry.is_avoided &&
+         now - processor.up_time >= min_uptime_for_moves;
+}
+
+bool accepts_returns(const ProcessorView& processor, Instant now, LeaseUsage added = {}) {
+  return processor.is_in_window && processor.is_in_own_zone && !processor.load->is_saturated &&
+         now - processor.up_time >= return_delay &&
+         compute_utilization(processor, added) <= max_return_utilization;
 }
 
 bool contains(std::span<const NodeId> nodes, NodeId node) {
@@ -183,6 +206,18 @@ void ProcessorPlacement::penalize_processor(ProcessorView& processor, Instant no
   processor.penalty_end = now + penalty_duration;
 }
 
+void ProcessorPlacement::delay_return(ProcessorView& processor, Instant now) {
+  processor.return_time = now + return_delay;
+}
+
+size_t ProcessorPlacement::count_local_processors() const {
+  return std::ranges::count_if(processors_, [](const auto& item) {
+    const ProcessorView& processor = *item.second;
+    return processor.is_in_own_zone && processor.is_in_window && processor.is_responsive() &&
+           is_usable(processor);
+  });
+}
+
 bool ProcessorPlacement::has_failover_capacity() const {
   // Only large tracks run out of capacity in a window, and a merger has few of them on one processor.
   constexpr uint64_t min_spare_track_count = 3;
@@ -197,36 +232,57 @@ bool ProcessorPlacement::has_failover_capacity() const {
   return spare_track_count >= min_spare_track_count;
 }
 
+bool ProcessorPlacement::choose_vacated_processor(double rounding, Instant now) {
+  // These get only half of the calls, so that they do not block the balancing.
+  if (rounding >= 0.5) return false;
+  const bool has_local_capacity = std::ranges::any_of(processors_, [&](const auto& item) {
+    return takes_part_in_moves(*item.second, now) && accepts_returns(*item.second, now);
+  });
+  for (const auto& [id, processor] : processors_) {
+    if (processor.use_count() == 1 || now < processor->return_time || !takes_part_in_moves(*processor, now) ||
+        !(processor->is_inherited || (has_local_capacity && !processor->is_in_own_zone)))
+      continue;
+    processor->return_time = now + return_retry_delay;
+    shedding_processor_ = processor.get();
+    move_budget_ = 1;
+    return true;
+  }
+  return false;
+}
+
 void ProcessorPlacement::update_move_budget(double sharing_merger_count, double rounding, Instant now) {
   shedding_processor_ = nullptr;
   move_budget_ = 0;
+  is_vacating_ = choose_vacated_processor(rounding, now);
+  if (is_vacating_) return;
+  // While this zone's processors are idle, only they are compared.
+  const bool is_zone_idle =
+      count_local_processors() != 0 && std::ranges::none_of(processors_, [](const auto& item) {
+        const ProcessorView& processor = *item.second;
+        return processor.is_in_own_zone && is_usable(processor) &&
+               (processor.load->is_saturated || compute_utilization(processor) > max_idle_utilization);
+      });
   double sum = 0;
   double lowest = 1;
   double highest = 0;
   size_t count = 0;
   for (const auto& [id, processor] : processors_) {
-    if (!is_usable(*processor) || is_lowest_priority(*processor, now) || processor->entry.is_avoided ||
-        now - processor->up_time < min_uptime_for_moves) {
+    if (!takes_part_in_moves(*processor, now) ||
+        (is_zone_idle && !processor->is_in_own_zone && !would_saturate(*processor)))
       continue;
-    }
-    // Inherited leases get only half of the calls, so that one that fits nowhere does not block the
-    // balancing.
-    if (must_move_lease(*processor, now) && rounding < 0.5) {
-      shedding_processor_ = processor.get();
-      move_budget_ = 1;
-      return;
-    }
     const double utilization = compute_utilization(*processor);
     sum += utilization;
     ++count;
     if (processor->is_in_window) lowest = std::min(lowest, utilization);
-    if (processor.use_count() > 1 && utilization > highest) {
+    const bool may_shed = now >= processor->return_time || utilization > max_idle_utilization;
+    if (processor.use_count() > 1 && may_shed && utilization > highest) {
       highest = utilization;
       shedding_processor_ = processor.get();
     }
   }
   if (shedding_processor_ == nullptr) return;
   if (would_saturate(*shedding_processor_)) move_budget_ = rounding < 0.5 ? 1 : 0;
+  if (highest <= max_return_utilization && highest < min_idle_imbalance_ratio * lowest) return;
   const double mean = sum / static_cast<double>(count);
   if (highest <= mean || (lowest >= mean * (1 - imbalance_threshold) &&
                           highest <= std::min(mean * (1 + imbalance_threshold), 1.0))) {
@@ -242,7 +298,13 @@ void ProcessorPlacement::update_move_budget(double sharing_merger_count, double 
 
 ProcessorHandle ProcessorPlacement::find_best(const PlacementRequest& request, Instant now) const {
   const ProcessorHandle* best = nullptr;
-  std::tuple<bool, bool, bool, bool, bool, bool, std::tuple<double, uint64_t, uint64_t>> best_rank;
+  std::tuple<bool, bool, bool, bool, ptrdiff_t, bool, bool, bool, std::tuple<double, uint64_t, uint64_t>>
+      best_rank;
+  const size_t local_count = count_local_processors();
+  // A standby has no traffic. Languages need several processors, and so do the replays of a failed one.
+  const bool prefers_zone = request.reservation != Reservation::standby &&
+                            (!request.is_language || local_count > 1) &&
+                            (!request.has_replay || local_count >= min_local_replay_processor_count);
   for (const auto& [id, processor] : processors_) {
     const bool is_penalized = is_lowest_priority(*processor, now);
     if (!is_usable(*processor) ||
@@ -252,9 +314,12 @@ ProcessorHandle ProcessorPlacement::find_best(const PlacementRequest& request, I
     }
     // A duplicate lease on an avoided processor would be ended immediately.
     if (request.reservation == Reservation::duplicate && processor->entry.is_avoided) continue;
+    const bool is_remote = !prefers_zone || !is_idle_and_local(*processor, request);
+    // Languages share processors to stay in the zone.
     const std::tuple rank(!processor->is_responsive(), is_penalized, processor->entry.is_avoided,
-                          contains(request.avoided, id), displaces_lane(*processor, request),
-                          processor->load->is_saturated, compute_score(*processor, request));
+                          is_remote && request.is_language, std::ranges::count(request.avoided, id),
+                          displaces_lane(*processor, request), processor->load->is_saturated, is_remote,
+                          compute_score(*processor, request, !covers_pool_ && processor.use_count() == 1));
     if (best == nullptr || rank < best_rank) {
       best = &processor;
       best_rank = rank;
@@ -275,7 +340,11 @@ ProcessorHandle ProcessorPlacement::count_offer(ProcessorHandle processor, const
 }
 
 ProcessorHandle ProcessorPlacement::choose_processor(const PlacementRequest& request, Instant now) {
-  if (ProcessorHandle best = find_best(request, now)) return count_offer(best, request);
+  if (const ProcessorHandle best = find_best(request, now)) {
+    if (!is_preemptible(request.reservation) && !best->is_in_own_zone && count_local_processors() != 0)
+      delay_return(*best, now);
+    return count_offer(best, request);
+  }
   has_shortage_ |= !is_preemptible(request.reservation);
   return nullptr;
 }
@@ -358,12 +427,20 @@ ProcessorHandle ProcessorPlacement::choose_move_target(const ProcessorView& hold
     const bool ends_saturation = request.cost_microcores >= request.lane_microcores && holder.load &&
                                  would_saturate(holder) &&
                                  !would_saturate(*target, {request.cost_microcores, 1});
+    const bool is_vacated = is_vacating_ && &holder == shedding_processor_;
+    const bool returns_to_zone =
+        is_vacated && !holder.is_in_own_zone && accepts_returns(*target, now, {request.cost_microcores, 1});
     // Sharing a processor with another language costs less than one that stutters.
-    const bool joins_sibling = contains(request.avoided, target->entry.id) && !holder.entry.is_avoided;
+    const bool joins_sibling = std::ranges::count(request.avoided, target->entry.id) >
+                                   std::ranges::count(request.avoided, holder.entry.id) &&
+                               !holder.entry.is_avoided && !(returns_to_zone && count_local_processors() > 1);
+    const bool is_needed = is_vacated ? holder.is_inherited || returns_to_zone
+                                      : holder.entry.is_avoided || improves_balance || ends_saturation;
     if (joins_sibling || displaces_lane(*target, request) || !accepts_optional_move(*target, now) ||
-        !(improves_balance || ends_saturation || must_move_lease(holder, now))) {
+        !is_needed) {
       return nullptr;
     }
+    if (is_vacated) processors_.at(holder.entry.id)->return_time = now;
     if (!holder.entry.is_avoided) --move_budget_;
   }
   return count_offer(target, request);

@@ -32,6 +32,7 @@ struct ProcessorView {
   uint32_t warming_count = 0;
   /// One of the processors that this merger places new leases on.
   bool is_in_window = false;
+  /// False also if the merger's zone has too few processors for its mergers.
   bool is_in_own_zone = false;
   /// Dialed only for the leases of an earlier leader, which move away so that links do not accumulate.
   bool is_inherited = false;
@@ -39,6 +40,8 @@ struct ProcessorView {
   Instant up_time;
   Instant down_time;
   Instant last_saturation_time;
+  /// Until then, its leases move only if it is busy.
+  Instant return_time;
   /// A processor that was slow is the last resort until then.
   Instant penalty_end;
   /// The number, among this merger's requests with has_replay, of the last one that it got.
@@ -64,11 +67,13 @@ struct PlacementRequest {
   /// Whether a processor that is suspected, or was slow, may serve as the last resort.
   bool allows_suspect = false;
   std::span<const NodeId> excluded;
-  /// Taken only if no other processor has capacity.
+  /// The processors of the channel's other languages, once for each. Those with the fewest are preferred.
   std::span<const NodeId> avoided;
   /// For a renderer: the cost of one of its lanes. It prefers free capacity that is too small for a lane.
   uint64_t lane_microcores = 0;
   ChannelRank rank;
+  /// The track is the audio of an output.
+  bool is_language = false;
 };
 
 /// Chooses among the video or audio processors that one merger works with. It performs no I/O.
@@ -116,8 +121,14 @@ class ProcessorPlacement {
   /// False while a processor is merely silent or still connecting, so that waiting may yet avoid a fallback.
   bool is_exhaustion_certain(Instant now, Duration connect_timeout) const;
   static void penalize_processor(ProcessorView& processor, Instant now);
+  /// It has got a lease, which may soon be back with its previous leader, and is best left alone meanwhile.
+  static void delay_return(ProcessorView& processor, Instant now);
 
  private:
+  /// Counts the responsive processors of the window that are in this merger's zone.
+  size_t count_local_processors() const;
+  /// Chooses a processor whose leases should leave whatever the load, or returns false.
+  bool choose_vacated_processor(double rounding, Instant now);
   ProcessorHandle find_best(const PlacementRequest& request, Instant now) const;
   ProcessorHandle count_offer(ProcessorHandle processor, const PlacementRequest& request);
 
@@ -129,6 +140,8 @@ class ProcessorPlacement {
   bool has_shortage_ = false;
   const ProcessorView* shedding_processor_ = nullptr;
   uint32_t move_budget_ = 0;
+  /// `shedding_processor_` is from choose_vacated_processor.
+  bool is_vacating_ = false;
 };
 
 }  // namespace tracksplit

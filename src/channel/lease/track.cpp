@@ -85,7 +85,11 @@ void Track::handle_message(NodeId processor, const LeaseAccepted& message, Insta
   lease->mark_accepted(message.parameters_version);
   if (last_node_ == NodeId::none) last_node_ = processor;
   excluded_.clear();
-  if (!message.is_ready) return lease->set_expected_ready_time(now + message.startup_time.value_or(0us));
+  if (!message.is_ready) {
+    // A stage that is still starting after a change of the leader is a slow one.
+    const bool is_resumed = lease->get_epoch().term != context_.last_epoch.term;
+    return lease->set_expected_ready_time(now + message.startup_time.value_or(is_resumed ? LeaseTiming::max_stall : 0us));
+  }
   lease->mark_ready(now);
   if (message.startup_time) startup_time_ = message.startup_time;
   is_slow_to_start_ = !startup_time_ || *startup_time_ > LeaseTiming::max_replay_time;
@@ -402,7 +406,8 @@ bool Track::offer_candidate(Reservation reservation, Instant now, MoveReason mov
     excluded.push_back(holder_->get_node());
   // The channel's languages go to different processors, so that one failure affects one output.
   std::vector<NodeId> siblings;
-  if (std::ranges::count(channel.outputs, index_, &OutputConfig::audio_track) != 0) {
+  const bool is_language = std::ranges::count(channel.outputs, index_, &OutputConfig::audio_track) != 0;
+  if (is_language) {
     for (const OutputConfig& output : channel.outputs) {
       const Track& sibling = context_.tracks[output.audio_track];
       const Lease* lease =
@@ -420,7 +425,8 @@ bool Track::offer_candidate(Reservation reservation, Instant now, MoveReason mov
       .excluded = excluded,
       .avoided = siblings,
       .lane_microcores = config_.analyser ? channel.tracks[*config_.analyser].cost_microcores : 0,
-      .rank = context_.rank};
+      .rank = context_.rank,
+      .is_language = is_language};
   Target target;
   ProcessorHandle& processor = target.processor;
   if (move_reason == MoveReason::none || move_reason == MoveReason::displacement) {

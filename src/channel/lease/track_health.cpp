@@ -111,6 +111,10 @@ Instant Track::get_fallback_time(Instant now) const {
     }
     return is_awaited ? stall_deadline : admission_time + schedule_.get_passthrough_delay();
   }
+  // The output has stalled under the previous leader already, and that leader's hedge is still starting.
+  if (state_ == TrackState::hedging && holder_->get_processor().health == ProcessorHealth::silent &&
+      candidate_->get_epoch().term != context_.last_epoch.term && candidate_->is_starting_until(stall_deadline))
+    return std::min(stall_deadline, admission_time + schedule_.get_passthrough_delay());
   if (now < stall_deadline || !holder_->get_processor().is_up()) return stall_deadline;
 
   // A stall is attributed to the stage, not to the processor, if its length is usual for the track or if the

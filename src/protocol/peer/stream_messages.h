@@ -163,6 +163,10 @@ struct Subscribe {
   bool starts_at_join_point = false;
   /// For a relay, which may have to look the channel up.
   std::string channel_name;
+  /// Without `first_bundle`: the viewers have the earlier bundles, so the source may start here instead.
+  std::optional<BundleIndex> resume_bundle;
+  /// A relay refuses the subscription, or closes it, unless it reads from the leader. See EdgeTopology.
+  bool requires_root = false;
 };
 
 /// The viewers that a live subscription serves, also through relays. Sent when that number has changed, at
@@ -191,6 +195,8 @@ struct SubscribeAccepted {
   /// The log's committed lossy takeovers, the oldest first. A takeover closes the subscription. Unless this
   /// is empty, the message also precedes a refusal or a wait.
   std::vector<OutputCut> cuts;
+  /// Set if Subscribe::resume_bundle has moved `first_bundle` past the latest join point.
+  std::optional<BundleIndex> skipped_join_point;
 };
 
 /// When the units of a bundle reached an ingest, at the latest. The channel's delays count from then.

@@ -218,6 +218,9 @@ struct ChannelEntry {
   /// Increases with each change of the entry, to at least the Unix time in microseconds of the coordinator's
   /// election. A store that was rolled back therefore repeats no value.
   uint64_t revision = 0;
+  /// The edge at which viewers gather, and the one for its failure. The zone of the first is the channel's
+  /// home zone, in which its leader, ingest and processors belong. Empty in a cluster with few edges.
+  std::vector<NodeId> entry_edges;
 
   /// The first term of the latest generation. Ingests accept no progress of a lower term.
   Term get_generation_term() const { return generations.empty() ? Term{} : generations.back().term; }

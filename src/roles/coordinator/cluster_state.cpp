@@ -7,6 +7,7 @@
 #include "base/core/check.h"
 #include "roles/coordinator/admission/merger_bandwidth.h"
 #include "roles/coordinator/metadata/unverified_edits.h"
+#include "roles/coordinator/placement/entry_edges.h"
 
 namespace tracksplit {
 namespace {
@@ -129,12 +130,18 @@ NodeState ClusterState::get_node_state(NodeId node) const {
   return entry == nullptr ? NodeState::lost : entry->state;
 }
 
+const ZoneLayout& ClusterState::get_layout() const {
+  if (!layout_) layout_.emplace(view_.get_nodes());
+  return *layout_;
+}
+
 void ClusterState::put_node(const NodeEntry& node) {
   node_statuses_.try_emplace(node.id,
                              NodeStatus{.disconnect_time = now_, .repair_time = now_ + policy_.repair_delay});
   if (!view_.put_node(node)) return;
   changed_nodes_.insert(node.id);
   ++node_change_count_;
+  layout_.reset();
 }
 
 void ClusterState::set_node_state(NodeId id, NodeState state) {
@@ -151,6 +158,7 @@ void ClusterState::remove_node(NodeId id) {
   node_statuses_.erase(id);
   changed_nodes_.insert(id);
   ++node_change_count_;
+  layout_.reset();
 }
 
 ChannelId ClusterState::allocate_channel_id() {
@@ -173,6 +181,7 @@ ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<Nod
       config.request.format == MediaFormat::h264_aac && policy_.publish_pipeline &&
       lacks_video_privacy(policy_.pipelines, get_effective_settings(config).pipeline,
                           *policy_.publish_pipeline);
+  std::vector<NodeId> entry_edges = choose_entry_edges(*this, id, replicas, {});
   put_channel({.id = id,
                .name = config.request.name,
                .placement_version = 1,
@@ -183,7 +192,8 @@ ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<Nod
                .source_language = config.source_language,
                .has_per_language_captions = has_per_language_captions,
                .source_caption_outputs = std::move(source_caption_outputs),
-               .is_privacy_exemption = is_privacy_exemption});
+               .is_privacy_exemption = is_privacy_exemption,
+               .entry_edges = std::move(entry_edges)});
   return id;
 }
 
@@ -369,6 +379,8 @@ void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
     if (merger == channel.replicas.front()) {
       usage.leader_count += sign;
       usage.leader_weight += sign * demand.weight;
+    } else if (merger == channel.replicas[1]) {
+      usage.follower_weight += sign * demand.weight;
     }
     for (const NodeId peer : channel.replicas) {
       if (peer != merger) add_count(usage.replica_peers, peer, sign);

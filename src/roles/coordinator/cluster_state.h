@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "adapters/directory/directory_view.h"
+#include "adapters/directory/zone_layout.h"
 #include "protocol/peer/activity_messages.h"
 #include "protocol/stored/cluster_event.h"
 #include "roles/coordinator/admission/network_capacity.h"
@@ -31,6 +32,8 @@ struct MergerUsage {
   ReplicaDemand demand;
   int64_t leader_count = 0;
   int64_t leader_weight = 0;
+  /// Of the channels in which it is the first follower, which gets the payloads.
+  int64_t follower_weight = 0;
   /// The number of channels that it shares with each other merger.
   std::map<NodeId, int64_t> replica_peers;
 };
@@ -160,6 +163,7 @@ class ClusterState {
 
   /// Increases whenever the entry of a node is added, changed or removed.
   uint64_t get_node_change_count() const { return node_change_count_; }
+  const ZoneLayout& get_layout() const;
   void put_node(const NodeEntry& node);
   void set_node_state(NodeId id, NodeState state);
   /// A merger must hold no replica.
@@ -235,6 +239,8 @@ class ClusterState {
   uint16_t taken_cluster_version_ = cluster_version_;
   std::set<NodeId> changed_nodes_;
   uint64_t node_change_count_ = 0;
+  /// Empty from a change of a node until the next use.
+  mutable std::optional<ZoneLayout> layout_;
   std::set<ChannelId> changed_channels_;
   std::set<AccessBlock> changed_blocks_;
   /// The arguments of set_blocked since the election, and the edits that a restore has kept.

@@ -1,5 +1,6 @@
 #include "roles/edge/edge.h"
 
+#include "adapters/directory/relocation_schedule.h"
 #include "adapters/directory/switch_schedule.h"
 #include "adapters/status/status_document.h"
 #include "roles/edge/relay_server.h"
@@ -15,6 +16,8 @@ constexpr size_t min_drain_step_size = 4;
 constexpr Duration drain_flush_timeout = default_timing.get_stall_timeout();
 /// Connections beyond max_viewer_count, which are in their handshake or receiving a refusal.
 constexpr size_t max_extra_connection_count = 1024;
+/// A larger audience is worth a copy of its own in this zone, and its move would cost many handshakes.
+constexpr uint32_t max_relocated_viewer_count = 32;
 
 }  // namespace
 
@@ -216,6 +219,14 @@ class Edge::Impl {
     }
   }
 
+  const NodeEntry* find_relocation_target(const ChannelEntry& channel) {
+    const Feed* feed = feeds_.find_live_feed(channel.id);
+    if (feed == nullptr || load_.get_audience(channel.name).viewer_count > max_relocated_viewer_count ||
+        feed->count_viewers() > max_relocated_viewer_count)
+      return nullptr;
+    return topology_.find_replaced_edge(channel.name);
+  }
+
   void run_drain_step() {
     auto session = sessions_.lower_bound(drain_next_id_);
     for (size_t count = 0; count < drain_step_size_ && session != sessions_.end(); ++count, ++session) {
@@ -254,6 +265,16 @@ class Edge::Impl {
   Instant drain_deadline_;
   std::optional<PeriodicTimer> drain_timer_;
   SwitchSchedule switch_schedule_{runtime_, directory_, [this](uint64_t group) { advise_group(group); }};
+  RelocationSchedule relocation_schedule_{
+      runtime_,
+      directory_,
+      links_,
+      {.find_target = [this](const ChannelEntry& channel,
+                             const NodeEntry&) { return find_relocation_target(channel); },
+       .on_due =
+           [this](ChannelId channel, const NodeEntry& edge) {
+             for (const auto& [id, session] : sessions_) session->advise_relocation(channel, edge);
+           }}};
 };
 
 Edge::Edge(Runtime& runtime, Directory& directory, EdgeOptions options)

@@ -60,8 +60,9 @@ struct EdgeOptions {
   Duration cache_duration = 4s;
   /// The limit on concurrent subscriptions for cursors that are older than the cache.
   uint32_t max_replay_count = 256;
-  /// Up to this many edges, each serves any channel and subscribes to the mergers itself.
-  uint32_t max_direct_edge_count = 8;
+  /// Up to this many edges, each serves any channel and subscribes to the mergers itself. Zero leaves that to
+  /// ZoneLayout::needs_steering.
+  uint32_t max_direct_edge_count = 0;
   /// With more edges: the children per edge in a channel's relay tree.
   uint32_t relay_fanout = 8;
   /// With more edges: the viewers of one channel beyond which an edge passes new ones to its children.

@@ -61,6 +61,7 @@ Subscribe Feed::make_subscription(uint64_t serial) {
     subscription.starts_at_join_point = includes_references_ && !cache_;
   }
   if (cache_) subscription.first_bundle = cache_->get_complete_end();
+  if (!subscription.first_bundle) subscription.resume_bundle = resume_bundle_;
   if (cache_ && !cache_->get_output_delays().empty()) {
     // Otherwise the other outputs would wait for seconds of parts that the cache already has.
     for (size_t index = 0; index < languages_.size(); ++index)
@@ -88,6 +89,7 @@ void Feed::handle_message(const SubscribeAccepted& accepted) {
   }
   if (includes_references_) range_->first = accepted.first_bundle;
   create_cache(accepted);
+  skipped_join_point_ = accepted.skipped_join_point;
   notify_all_readers();
 }
 
@@ -118,7 +120,8 @@ void Feed::handle_message(const EncodedVideoPart& part, std::optional<BundleArri
     sample_frame(FramePoint::edge_received, channel_, *timestamp);
   const std::optional<Instant> previous_time = std::exchange(last_bundle_time_, runtime_.now());
   if (previous_time && !range_) gaps_.add_sample(runtime_.now() - *previous_time);
-  if (part.is_join_point) {
+  if (part.is_join_point) skipped_join_point_.reset();
+  if (part.is_join_point || (skipped_join_point_ && frame_interval_ == max_unit_duration)) {
     const auto video = decode<BundleVideo>(part.body.bytes);
     if (!video.frames.empty())
       frame_interval_ = std::max<Duration>(video.frames.back().unit.get_duration(), 1ms);
@@ -300,6 +303,7 @@ void Feed::handle_progress() {
 void Feed::release_bundles() {
   // Relays come first, because their viewers have a further hop to go.
   notify_readers(part_readers_);
+  if (!cache_) return;
   for (size_t index = 0; index < languages_.size(); ++index) {
     if (cache_->release_bundles(index, runtime_.now())) notify_readers(output_readers_[index]);
   }

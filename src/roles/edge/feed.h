@@ -44,8 +44,9 @@ struct FeedStatus {
 };
 
 /// One channel's output on this edge, and its readers. A live feed follows the channel from its latest join
-/// point; a replay feed holds one range of older bundles. FeedPool supplies the messages, from the
-/// channel leader or from another edge. All bundles of a feed are those of one generation's log.
+/// point or its first viewer's cursor; a replay feed holds one range of older bundles. FeedPool supplies the
+/// messages, from the channel leader or from another edge. All bundles of a feed are those of one
+/// generation's log.
 class Feed {
  public:
   /// `range` is empty for a live feed, which adds the time between its bundles to `gaps`.
@@ -56,6 +57,8 @@ class Feed {
   /// For a new replay feed: it reads `archive` instead of the channel's log, and counts as replaced once no
   /// holder has a further bundle.
   void read_archive(Archive archive) { archive_ = std::move(archive); }
+  /// For a new live feed; see Subscribe::resume_bundle.
+  void set_resume_bundle(std::optional<BundleIndex> bundle) { resume_bundle_ = bundle; }
   /// For a new live feed: takes the bundles of `replaced` that the log which has sent `accepted` shares.
   void copy_shared_bundles(const Feed& replaced, const SubscribeAccepted& accepted);
   /// A later generation has cut this feed's log. It gets no further part, and releases those that it has.
@@ -81,6 +84,8 @@ class Feed {
   /// Notifies `reader` of every part that arrives and of state changes.
   void attach_reader(FeedReader& reader);
   void notify_all_readers();
+  /// Notifies the readers of attach_reader later in this iteration.
+  void announce_new_source() { release_timer_->start_at(runtime_.now()); }
   bool has_readers() const;
   uint32_t count_viewers() const;
 
@@ -100,6 +105,8 @@ class Feed {
   const std::optional<BundleRange>& get_range() const { return range_; }
   const std::optional<Archive>& get_archive() const { return archive_; }
   bool includes_references() const { return includes_references_; }
+  /// Where a viewer without a cursor starts while the cache has no join point.
+  std::optional<BundleIndex> get_skipped_join_point() const { return skipped_join_point_; }
   /// Valid with a cache.
   const Generations& get_generations() const { return generations_; }
   bool is_replaced() const { return is_replaced_; }
@@ -146,6 +153,8 @@ class Feed {
   std::optional<BundleCache> cache_;
   /// Of the last subscription.
   std::optional<BundleIndex> requested_bundle_;
+  std::optional<BundleIndex> resume_bundle_;
+  std::optional<BundleIndex> skipped_join_point_;
   /// Of the renditions that browsers have read.
   std::map<RenditionIndex, FragmentCache> fragments_;
   MediaFormat format_ = MediaFormat::synthetic;

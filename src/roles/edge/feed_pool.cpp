@@ -58,9 +58,16 @@ Feed* FeedPool::find_replaced_feed(ChannelId channel, const Cursor& cursor) cons
   return nullptr;
 }
 
-Feed& FeedPool::get_live_feed(const ChannelEntry& channel, bool has_cursor) {
+bool FeedPool::is_relayed(ChannelId channel) const {
+  const Route* route = find_live_route(channel);
+  return route != nullptr && route->relay != NodeId::none;
+}
+
+Feed& FeedPool::get_live_feed(const ChannelEntry& channel, bool has_cursor,
+                              std::optional<BundleIndex> resume_bundle) {
   Route* route = find_live_route(channel.id);
-  if (route == nullptr) return add_feed(channel, std::nullopt);
+  if (route == nullptr)
+    return add_feed(channel, std::nullopt, [&](Feed& feed) { feed.set_resume_bundle(resume_bundle); });
   route->last_use_time = runtime_.get_observed_time();
   if (has_cursor) route->cursor_demand_end_time = runtime_.now() + cursor_request_timeout;
   return *route->feed;
@@ -91,7 +98,13 @@ Feed* FeedPool::find_or_add_replay_feed(const ChannelEntry& channel, BundleIndex
   }
   if (replay_feed_count_ >= max_feed_count) return nullptr;
   ++replay_feed_count_;
-  return &add_feed(channel, BundleRange{first_index, first_index + replay_bundle_count}, [&](Feed& feed) {
+  BundleRange range{first_index, first_index + replay_bundle_count};
+  // Later bundles would arrive twice, here and on the live feed.
+  const Feed* live_feed = find_live_feed(channel.id);
+  if (const BundleCache* cache = live_feed != nullptr ? live_feed->get_cache() : nullptr;
+      cache != nullptr && !needs_references && index < cache->get_first_index())
+    range.end = std::min(range.end, cache->get_video_end());
+  return &add_feed(channel, range, [&](Feed& feed) {
     if (needs_references) feed.include_references();
     if (archive) feed.read_archive(*archive);
   });
@@ -224,6 +237,7 @@ void FeedPool::follow_relay(Route& route, Link& link) {
   route.relay_accept_deadline =
       runtime_.get_observed_time() + links_.get_timing().get_failure_timeout(link.get_jitter());
   open_subscription(route, link);
+  route.feed->announce_new_source();
 }
 
 void FeedPool::move_to_relay(Route& route, Link& link) {
@@ -271,6 +285,8 @@ void FeedPool::open_subscription(Route& route, Link& link) {
   ++counters_.subscription_count;
   Subscribe subscription = route.feed->make_subscription(route.serial);
   if (route.relay != NodeId::none) subscription.channel_name = route.channel_name;
+  subscription.requires_root =
+      route.relay != NodeId::none && !topology_.outranks_self(route.relay, route.channel_name);
   link.send(subscription);
 }
 

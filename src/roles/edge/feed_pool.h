@@ -34,7 +34,11 @@ class FeedPool {
   /// Returns a feed that a takeover has replaced, and that has the bundle at `cursor`, or null.
   Feed* find_replaced_feed(ChannelId channel, const Cursor& cursor) const;
   /// Creates the feed if necessary. `has_cursor` says that the caller resumes, so it needs old bundles too.
-  Feed& get_live_feed(const ChannelEntry& channel, bool has_cursor);
+  /// A new feed omits the bundles before `resume_bundle` if it can.
+  Feed& get_live_feed(const ChannelEntry& channel, bool has_cursor,
+                      std::optional<BundleIndex> resume_bundle = {});
+  /// The live feed of `channel` reads from another edge.
+  bool is_relayed(ChannelId channel) const;
   /// Returns a replay feed whose range contains `index`, or null at max_replay_count. With
   /// `needs_references`, it includes them. With `archive`, it reads that.
   Feed* get_replay_feed(const ChannelEntry& channel, BundleIndex index, bool needs_references,

@@ -32,6 +32,8 @@ class RelayServer::Subscriber final : public FeedReader {
     if (feed_.get_error() || feed_.get_status().is_cut_off || feed_.get_status().may_be_cut_off)
       return close("the relay has no source");
     if (feed_.is_replaced()) return close("a takeover has replaced the relay's generation");
+    if (subscription_.requires_root && server_.feeds_.is_relayed(feed_.get_channel()))
+      return close("the relay does not read from the leader");
     const BundleCache* cache = feed_.get_cache();
     if (cache == nullptr) return;
     if (next_audio_.empty()) {
@@ -69,8 +71,19 @@ class RelayServer::Subscriber final : public FeedReader {
   }
 
  private:
+  std::optional<BundleIndex> find_latest_join_point(const BundleCache& cache) const {
+    return std::max(cache.find_join_point(0), feed_.get_skipped_join_point());
+  }
+
+  bool can_skip_join_point(const BundleCache& cache) const {
+    return !cache.get_schedule().has_delay() && feed_.get_generations().get_cuts().empty() &&
+           find_latest_join_point(cache);
+  }
+
   std::optional<BundleIndex> find_first_index(const BundleCache& cache) const {
     if (subscription_.first_bundle) return subscription_.first_bundle;
+    if (subscription_.resume_bundle && can_skip_join_point(cache))
+      return std::clamp(*subscription_.resume_bundle, cache.get_first_index(), cache.get_video_end());
     std::optional<BundleIndex> index = cache.find_join_point(0);
     for (size_t output = 1; output < feed_.get_languages().size(); ++output) {
       index = std::min(index, cache.find_join_point(output));
@@ -89,6 +102,9 @@ class RelayServer::Subscriber final : public FeedReader {
     }
     accepted.playout_delay = cache.get_schedule().get_playout_delay();
     accepted.cuts = feed_.get_generations().get_cuts();
+    if (subscription_.resume_bundle && can_skip_join_point(cache) &&
+        find_latest_join_point(cache) < first_index)
+      accepted.skipped_join_point = find_latest_join_point(cache);
     link_.send(accepted);
   }
 
@@ -167,7 +183,8 @@ void RelayServer::add_subscriber(Link& link, const Subscribe& subscription) {
     return refuse_stream(link, subscription.stream, "the relay does not know the channel");
   auto& subscriber = subscribers_[{link.get_id(), subscription.stream.serial}];
   subscriber = std::make_unique<Subscriber>(
-      *this, link, subscription, feeds_.get_live_feed(*channel, subscription.first_bundle.has_value()));
+      *this, link, subscription,
+      feeds_.get_live_feed(*channel, subscription.first_bundle.has_value(), subscription.resume_bundle));
   subscriber->handle_feed_change();
 }
 

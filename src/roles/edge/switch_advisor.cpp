@@ -2,13 +2,21 @@
 
 namespace tracksplit {
 
-void SwitchAdvisor::send_advice(const std::string& channel_name) {
+void SwitchAdvisor::send_advice(const std::string& channel_name, const NodeEntry* target) {
   const ViewerProtocol protocol = writer_.get_protocol();
   std::string address;
-  if (const NodeEntry* edge = context_.topology.find_substitute(channel_name))
+  if (const NodeEntry* edge = target != nullptr ? target : context_.topology.find_substitute(channel_name))
     address = get_viewer_address(*edge, protocol);
-  writer_.send_message(
-      SwitchServer{address.empty() ? context_.admission.make_redirect(protocol, {}).redirect : address});
+  if (target != nullptr && address.empty()) return;
+  if (address.empty()) {
+    // The other entry edge may be cut off too.
+    const bool is_repeated = backoff_ && backoff_->delay > 4 * context_.options.links.silence_timeout;
+    ViewerAdmission& admission = context_.admission;
+    address = (is_repeated ? admission.make_redirect(protocol, {})
+                           : admission.make_failover_redirect(protocol, {}, channel_name))
+                  .redirect;
+  }
+  writer_.send_message(SwitchServer{address});
   ++context_.counters.switch_advice_count;
 }
 

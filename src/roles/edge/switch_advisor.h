@@ -9,7 +9,8 @@ class SwitchAdvisor {
  public:
   SwitchAdvisor(ViewerContext& context, ViewerWriter& writer) : context_(context), writer_(writer) {}
 
-  void send_advice(const std::string& channel_name);
+  /// Without `target`, it chooses another edge.
+  void send_advice(const std::string& channel_name, const NodeEntry* target = nullptr);
   /// Sends the advice at the first call after reset_backoff, and then at doubling intervals.
   void repeat_advice(const std::string& channel_name);
   void reset_backoff() { backoff_.reset(); }

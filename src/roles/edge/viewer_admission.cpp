@@ -79,6 +79,25 @@ Error ViewerAdmission::make_redirect(ViewerProtocol protocol, std::string reason
   return error;
 }
 
+Error ViewerAdmission::make_failover_redirect(ViewerProtocol protocol, std::string reason,
+                                              const std::string& channel_name) {
+  // Most other edges have viewers only if the audience is large.
+  const size_t max_count =
+      topology_.find_ranked_edge(channel_name, 1) == nullptr ? max_gathered_count : get_gathering_share();
+  const NodeEntry* edge = load_.get_audience(channel_name).viewer_count <= max_count
+                              ? topology_.find_failover_edge(channel_name)
+                              : nullptr;
+  if (edge == nullptr || get_viewer_address(*edge, protocol).empty())
+    return make_redirect(protocol, std::move(reason));
+  return {.code = ErrorCode::unavailable,
+          .message = std::move(reason),
+          .redirect = get_viewer_address(*edge, protocol)};
+}
+
+size_t ViewerAdmission::get_gathering_share() {
+  return 1 + max_gathered_count / (topology_.count_edges() + 1);
+}
+
 const NodeEntry* ViewerAdmission::find_steering_target(const WatchRequest& request, ChannelId channel,
                                                        bool is_full) {
   // A viewer whose edge has failed is served at once, and moves later.
@@ -109,7 +128,7 @@ bool ViewerAdmission::count_gathered_viewer(ChannelId channel) {
     gathered_counts_.clear();
     gathering_window_end_ = runtime_.now() + gathering_window;
   }
-  return ++gathered_counts_[channel] <= 1 + max_gathered_count / (topology_.count_edges() + 1);
+  return ++gathered_counts_[channel] <= get_gathering_share();
 }
 
 Error ViewerAdmission::refuse_for_capacity(const WatchRequest& request, ViewerProtocol protocol,

@@ -24,12 +24,17 @@ class ViewerAdmission {
   void release_viewer(const std::string& channel_name) { load_.remove_viewer(channel_name); }
   /// Returns an `unavailable` error that names another edge, if there is one.
   Error make_redirect(ViewerProtocol protocol, std::string reason);
+  /// The same for a viewer of `channel_name` that this edge can no longer serve. A small audience stays
+  /// together, so that no further edges must carry the channel.
+  Error make_failover_redirect(ViewerProtocol protocol, std::string reason, const std::string& channel_name);
   void start_draining() { is_draining_ = true; }
 
   bool is_draining() const { return is_draining_; }
 
  private:
   const NodeEntry* find_steering_target(const WatchRequest& request, ChannelId channel, bool is_full);
+  /// The viewers of one channel that this edge may send to its entry edge at once.
+  size_t get_gathering_share();
   /// Returns false once so many viewers ask for `channel` that the edge had better serve them itself.
   bool count_gathered_viewer(ChannelId channel);
   /// Returns the limit that one more viewer would exceed.

@@ -28,6 +28,10 @@ void ViewerPosition::start_reading(ChannelId channel, std::optional<BundleIndex>
   if (Feed* feed =
           is_resuming ? context_.feeds.find_replaced_feed(channel, {generation_, *first_bundle}) : nullptr)
     return attach_to_feed(*feed);
+  // The viewers that have left another edge together have nearly equal cursors.
+  constexpr BundleIndex cursor_margin = 3;
+  if (const ChannelEntry* entry = is_resuming ? context_.directory.find_channel(channel) : nullptr)
+    context_.feeds.get_live_feed(*entry, true, *first_bundle - std::min(*first_bundle, cursor_margin));
   attach_to_live_feed();
 }
 
@@ -103,6 +107,7 @@ void ViewerPosition::detach_from_feed() {
 }
 
 std::optional<ReadResult> ViewerPosition::select_next_feed() {
+  if (!next_bundle_) next_bundle_ = feed_->get_skipped_join_point();
   if (!next_bundle_ || feed_->get_archive()) return std::nullopt;
   const bool has_left_live_feed = !feed_->get_range() && !can_read_live(*feed_, *next_bundle_, false);
   if (has_left_live_feed && is_streaming() && writer_.is_blocked() && !request_.pin_incarnation &&

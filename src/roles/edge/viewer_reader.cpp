@@ -47,7 +47,11 @@ std::optional<ReadResult> check_route(const ViewerPosition& position, SwitchAdvi
   if ((status.is_cut_off && !has_held_bundles) ||
       ((status.is_probably_cut_off || is_behind) && leaves_on_suspicion)) {
     ++position.get_context().counters.cut_off_viewer_count;
-    return make_redirect(position, "this edge cannot reach the channel's mergers");
+    const char* reason = "this edge cannot reach the channel's mergers";
+    // A viewer that was sent here may come from the other entry edge.
+    if (!position.is_streaming()) return make_redirect(position, reason);
+    return position.get_context().admission.make_failover_redirect(position.get_writer().get_protocol(),
+                                                                   reason, position.get_request().channel);
   }
   if (!can_switch || !(status.may_be_cut_off || status.is_cut_off)) {
     advisor.reset_backoff();

@@ -78,6 +78,11 @@ bool ViewerSession::send_switch_server() {
   return true;
 }
 
+void ViewerSession::advise_relocation(ChannelId channel, const NodeEntry& edge) {
+  if (can_switch_ && state_ == State::watching && channel == position_.get_channel())
+    switch_advisor_.send_advice(request_.channel, &edge);
+}
+
 void ViewerSession::handle_frame(const Frame& frame) {
   if (writer_.get_protocol() == ViewerProtocol::browser) return handle_browser_input(frame.body);
   can_switch_ |= frame.type == Heartbeat::type && state_ == State::awaiting_request;

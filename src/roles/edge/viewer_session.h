@@ -31,6 +31,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   void enforce_token_verdict();
   /// Sends SwitchServer, or returns false if the viewer would not understand it.
   bool send_switch_server();
+  /// Advises a viewer of `channel` that can switch to continue at `edge`.
+  void advise_relocation(ChannelId channel, const NodeEntry& edge);
 
  private:
   /// Exactly while it is `watching`, the viewer counts as admitted.

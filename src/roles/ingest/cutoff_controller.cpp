@@ -60,7 +60,8 @@ LatenessSample summarize_samples(std::vector<LatenessSample> samples) {
   std::erase_if(samples, [&](const LatenessSample& sample) {
     return sample.lateness < common_lateness / 2 || sample.lateness > common_lateness + max_commit_queue_time;
   });
-  LatenessSample summary{.lateness = samples.front().lateness};
+  LatenessSample summary{.lateness = samples.front().lateness,
+                         .pause_allowance = samples.front().pause_allowance};
   std::erase_if(samples, std::mem_fn(&LatenessSample::is_blocked));
   for (const LatenessSample& sample : samples) {
     summary.in_flight_time = std::max(summary.in_flight_time, sample.in_flight_time);
@@ -133,13 +134,14 @@ bool CutoffController::is_deadline_near(const LatenessSample& sample, bool can_m
                                         Instant now) const {
   const Duration lost_time = sample.lateness - min_lateness_;
   if (sample.recent_speed >= max_speed || lost_time <= max_commit_queue_time / 2) return false;
-  if (!is_speed_current(now)) return sample.lateness >= max_lateness;
+  const Duration lateness = sample.lateness - sample.pause_allowance;
+  if (!is_speed_current(now)) return lateness >= max_lateness;
   if (sample.speed >= max_speed) return false;
   // An overload that has already suspended channels is not a brief one, so waiting would not pay. But batches
   // make the lateness vary while the channels catch up.
   if (get_cutoff() != no_cutoff)
-    return sample.lateness >= (lost_time > max_commit_queue_time ? max_lateness * 3 / 4 : max_lateness);
-  return sample.lateness + (can_move_channels ? 0us : lead_time_) >= max_lateness;
+    return lateness >= (lost_time > max_commit_queue_time ? max_lateness * 3 / 4 : max_lateness);
+  return lateness + (can_move_channels ? 0us : lead_time_) >= max_lateness;
 }
 
 bool CutoffController::has_raise_failed(const LatenessSample& sample, Instant now) const {

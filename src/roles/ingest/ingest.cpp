@@ -5,6 +5,7 @@
 
 #include <ranges>
 
+#include "adapters/directory/relocation_schedule.h"
 #include "adapters/directory/switch_schedule.h"
 #include "adapters/status/status_document.h"
 #include "roles/ingest/clock_announcer.h"
@@ -140,7 +141,23 @@ class Ingest::Impl {
     }
   }
 
+  const NodeEntry* find_relocation_target(const ChannelEntry& channel, const NodeEntry& leader) {
+    if (leader.zone == options_.node.zone) return nullptr;
+    bool has_publisher = false;
+    visit_channel(channel.id, [&](const auto& publisher) { has_publisher |= !publisher.is_backup(); });
+    if (!has_publisher) return nullptr;
+    return context_.directory.find_node(
+        context_.get_layout().choose_neighbor(leader, Role::ingest, channel.id));
+  }
+
+  void relocate_publisher(ChannelId channel, const NodeEntry& ingest) {
+    visit_channel(channel, [&](auto& publisher) {
+      if (!publisher.is_backup()) publisher.advise_switch(ingest.client_address);
+    });
+  }
+
   void handle_node_change(NodeId id) {
+    context_.layout.reset();
     leaders_.handle_node_change(id);
     switch_schedule_.handle_node_change();
   }
@@ -202,6 +219,7 @@ class Ingest::Impl {
     const Duration interval = now - std::exchange(overload_update_time_, now);
     const Duration iteration_time =
         context_.runtime.is_overrunning() ? interval - OverloadControl::update_interval : 0us;
+    overload_.detect_own_pause();
     for (const auto& [id, publisher] : publishers_) publisher->report_lateness(iteration_time);
     overload_.update_cutoffs();
     apply_overload_control();
@@ -306,6 +324,12 @@ class Ingest::Impl {
   std::unique_ptr<Timer> drain_timer_;
   SwitchSchedule switch_schedule_{context_.runtime, context_.directory,
                                   [this](uint64_t group) { advise_group(group); }};
+  RelocationSchedule relocation_schedule_{
+      context_.runtime,
+      context_.directory,
+      links_,
+      {.find_target = std::bind_front(&Impl::find_relocation_target, this),
+       .on_due = std::bind_front(&Impl::relocate_publisher, this)}};
 };
 
 Ingest::Ingest(Runtime& runtime, Directory& directory, IngestOptions options)

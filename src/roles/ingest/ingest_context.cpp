@@ -10,6 +10,24 @@ bool IngestContext::should_refuse_resumption(ChannelId channel) {
   return refused_resumptions.try_emplace(channel, now).second;
 }
 
+const ZoneLayout& IngestContext::get_layout() {
+  if (!layout) layout.emplace(directory.get_nodes());
+  return *layout;
+}
+
+std::string IngestContext::choose_failover_ingest(ChannelId channel) {
+  const ChannelEntry* entry = directory.find_channel(channel);
+  if (entry == nullptr || entry->entry_edges.empty()) return choose_other_ingest();
+  for (const NodeId id : entry->replicas) {
+    const NodeEntry* merger = directory.find_node(id);
+    if (merger == nullptr || merger->zone == options.node.zone) continue;
+    if (const NodeEntry* ingest =
+            directory.find_node(get_layout().choose_neighbor(*merger, Role::ingest, channel)))
+      return ingest->client_address;
+  }
+  return choose_other_ingest();
+}
+
 std::string IngestContext::choose_other_ingest() {
   std::vector<const NodeEntry*> candidates;
   for (const auto& [id, node] : directory.get_nodes()) {

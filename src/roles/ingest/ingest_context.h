@@ -4,6 +4,7 @@
 #include <set>
 
 #include "adapters/directory/leader_tracker.h"
+#include "adapters/directory/zone_layout.h"
 #include "adapters/links/node_clocks.h"
 #include "roles/ingest/ingest_options.h"
 #include "roles/ingest/overload_control.h"
@@ -58,6 +59,12 @@ struct IngestContext {
   bool should_refuse_resumption(ChannelId channel);
   /// Returns the client address of a random other ingest that is up, or an empty string.
   std::string choose_other_ingest();
+  /// For a publisher whose leader this ingest cannot reach. The whole zone may be cut off, so it prefers an
+  /// ingest next to the channel's first replica in another zone.
+  std::string choose_failover_ingest(ChannelId channel);
+  const ZoneLayout& get_layout();
+  /// Empty from a change of a node until the next use.
+  std::optional<ZoneLayout> layout{};
 };
 
 }  // namespace tracksplit

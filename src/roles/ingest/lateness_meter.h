@@ -18,6 +18,8 @@ struct LatenessSample {
   /// The channel's leader acknowledges nothing, so only `lateness` is meaningful.
   bool is_blocked = false;
   bool waits_for_disk = false;
+  /// See PauseAllowance.
+  Duration pause_allowance{};
 };
 
 /// Derives the speeds of one channel from its successive latenesses.

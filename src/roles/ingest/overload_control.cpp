@@ -29,18 +29,41 @@ void OverloadControl::announce_overrun(bool is_overrunning) {
 void OverloadControl::handle_link_up(NodeId merger) {
   std::erase_if(connected_mergers_, [this](NodeId id) { return links_.find_dialed(id) == nullptr; });
   connected_mergers_.insert(merger);
+  if (const auto silence = silence_start_times_.extract(merger))
+    pauses_.record_pause(merger, runtime_.get_observed_time() - silence.mapped(), runtime_.now());
   if (const auto found = recovery_end_times_.find(merger); found != recovery_end_times_.end())
     found->second = runtime_.now() + recovery_time;
 }
 
 void OverloadControl::handle_link_down(NodeId merger, LinkLoss loss) {
-  if (loss == LinkLoss::closed) nodes_.erase(merger);
+  if (loss == LinkLoss::closed) {
+    nodes_.erase(merger);
+    silence_start_times_.erase(merger);
+  } else if (!has_long_queue(merger)) {
+    const Timing& timing = links_.get_timing();
+    const Duration timeout =
+        timing.silence_timeout + (is_overloaded(merger) ? timing.get_lag_allowance() : 0us);
+    silence_start_times_[merger] = runtime_.get_observed_time() - timeout;
+  }
   recovery_end_times_[merger] = Instant::max();
 }
 
-void OverloadControl::add_sample(NodeId node, const LatenessSample& sample) {
-  if (const auto found = nodes_.find(node); found != nodes_.end())
-    found->second.controller.add_sample(sample);
+void OverloadControl::detect_own_pause() {
+  const Duration unobserved_time = runtime_.now() - runtime_.get_observed_time();
+  const Duration duration = unobserved_time - std::exchange(unobserved_time_, unobserved_time);
+  if (!runtime_.is_starved()) pauses_.record_pause(directory_.get_self_id(), duration, runtime_.now());
+}
+
+Duration OverloadControl::get_pause_allowance(NodeId node) const {
+  return std::max(pauses_.get_allowance(node, runtime_.now()),
+                  pauses_.get_allowance(directory_.get_self_id(), runtime_.now()));
+}
+
+void OverloadControl::add_sample(NodeId node, LatenessSample sample) {
+  const auto found = nodes_.find(node);
+  if (found == nodes_.end()) return;
+  sample.pause_allowance = get_pause_allowance(node);
+  found->second.controller.add_sample(sample);
 }
 
 void OverloadControl::add_waiting_channel(NodeId node) {
@@ -59,6 +82,8 @@ void OverloadControl::update_cutoffs() {
     return item.second <= runtime_.now() || links_.find_dialed(item.first) == nullptr;
   });
   std::erase_if(merger_channels_,
+                [this](const auto& item) { return links_.find_dialed(item.first) == nullptr; });
+  std::erase_if(silence_start_times_,
                 [this](const auto& item) { return links_.find_dialed(item.first) == nullptr; });
   if (runtime_.is_overrunning() != is_overrun_announced_) announce_overrun(runtime_.is_overrunning());
   nodes_[directory_.get_self_id()].lag.is_lagging = runtime_.is_overrunning();
@@ -99,7 +124,7 @@ void OverloadControl::suspend_overdue_channel(ChannelId id, NodeId leader) {
   if (mergers.empty()) return;
   const NodeId merger = std::ranges::count(mergers, leader) != 0 ? leader : mergers.front();
   const ChannelRank rank = get_channel_rank(*channel);
-  if (rank >= get_cutoff(merger)) return;
+  if (rank >= get_cutoff(merger) || get_pause_allowance(merger) > 0us) return;
   if (const std::vector<ChannelRank> ranks = list_ranks(merger); !ranks.empty() && rank > ranks.front())
     nodes_.at(merger).controller.limit_cutoff(rank, runtime_.now());
 }

@@ -7,6 +7,7 @@
 #include "adapters/links/link_pool.h"
 #include "protocol/peer/stream_messages.h"
 #include "roles/ingest/cutoff_controller.h"
+#include "roles/ingest/pause_allowance.h"
 #include "roles/ingest/send_queue.h"
 
 namespace tracksplit {
@@ -36,8 +37,10 @@ class OverloadControl {
   void announce_overrun(bool is_overrunning);
   void handle_link_up(NodeId merger);
   void handle_link_down(NodeId merger, LinkLoss loss);
+  /// Call it before the samples of each update.
+  void detect_own_pause();
   /// See CutoffController. A node that is not overloaded ignores these.
-  void add_sample(NodeId node, const LatenessSample& sample);
+  void add_sample(NodeId node, LatenessSample sample);
   void add_waiting_channel(NodeId node);
   void record_progress(NodeId node);
   /// Updates the cutoffs, and sends each merger its changed proposal.
@@ -72,6 +75,7 @@ class OverloadControl {
   void suspend_overdue_channel(ChannelId id, NodeId leader);
   std::vector<NodeId> list_limiting_mergers(const std::vector<NodeId>& replicas, NodeId leader) const;
   std::vector<ChannelRank> list_ranks(NodeId node) const;
+  Duration get_pause_allowance(NodeId node) const;
 
   Runtime& runtime_;
   const Directory& directory_;
@@ -86,6 +90,11 @@ class OverloadControl {
   bool is_overrun_announced_ = false;
   /// Until when each merger that has been away may be catching up; the maximum while it is away.
   std::map<NodeId, Instant> recovery_end_times_;
+  /// Of the mergers whose links are silent, in observed time.
+  std::map<NodeId, Instant> silence_start_times_;
+  PauseAllowance pauses_;
+  /// By how much this node's observed time was behind at the last update.
+  Duration unobserved_time_ = runtime_.now() - runtime_.get_observed_time();
 };
 
 }  // namespace tracksplit

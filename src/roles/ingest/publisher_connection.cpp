@@ -408,7 +408,7 @@ void PublisherConnection::check_leader() {
     case OutageMonitor::Verdict::wait:
       return;
     case OutageMonitor::Verdict::advise_switch:
-      advise_switch();
+      advise_switch(context_.choose_failover_ingest(attachment_->get_channel()));
       return;
     case OutageMonitor::Verdict::redirect_publisher:
       return redirect_publisher("this ingest cannot reach the channel's leader");
@@ -431,10 +431,10 @@ void PublisherConnection::start_drain() {
   drain_deadline_ = context_.runtime.get_observed_time() + get_switch_timeout(context_.options.links);
 }
 
-bool PublisherConnection::advise_switch() {
+bool PublisherConnection::advise_switch(const std::string& address) {
   if (!can_switch_ || is_closed() || state_ != State::accepted) return false;
   ++context_.counters.switch_advice_count;
-  send(SwitchServer{context_.choose_other_ingest()});
+  send(SwitchServer{address.empty() ? context_.choose_other_ingest() : address});
   return true;
 }
 

@@ -45,7 +45,7 @@ class PublisherConnection {
   /// Like redirect, but a publisher that can hedge first gets time to be accepted elsewhere.
   void start_drain();
   /// Sends SwitchServer, or returns false if the publisher could not act on it.
-  bool advise_switch();
+  bool advise_switch(const std::string& address = {});
   /// Null unless the connection publishes its channel.
   CueForwarder* find_cue_forwarder() { return is_publishing() ? &attachment_->cues : nullptr; }
   bool is_backup() const { return backup_.is_backup(); }

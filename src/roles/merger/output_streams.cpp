@@ -33,6 +33,7 @@ OutputStreams::OutputStreams(Runtime& runtime, const StoredLog& log, WorkBudget&
       budget_(budget),
       arrivals_(runtime, clocks, start.input.last_arrivals, find_fastest_bundle(start.outputs)),
       last_join_bundle_(start.outputs.last_join_bundle),
+      video_end_(find_fastest_bundle(start.outputs)),
       max_output_delay_(compute_max_output_delay(log.get_config())),
       max_viewer_delay_(compute_max_viewer_delay(log.get_config())),
       request_flush_(std::move(request_flush)),
@@ -65,6 +66,14 @@ OutputStreams::JoinPoint OutputStreams::find_delayed_join_point() const {
     if (is_due(max_viewer_delay_)) break;
   }
   return point;
+}
+
+OutputStreams::JoinPoint OutputStreams::find_live_start(std::optional<BundleIndex> resume_bundle) const {
+  // Under a delay the viewers' cursors differ by seconds, and a splice needs the frames since a keyframe.
+  if (!resume_bundle || max_viewer_delay_ > 0us || !cuts_.empty() ||
+      *resume_bundle + max_bundles_per_second < last_join_bundle_)
+    return find_delayed_join_point();
+  return {std::min(*resume_bundle, video_end_)};
 }
 
 OutputStreams::JoinPoint OutputStreams::find_join_point(BundleIndex bundle) const {
@@ -102,7 +111,7 @@ bool OutputStreams::update_join_point(Subscription& subscription) const {
 void OutputStreams::open(Link& link, const Subscribe& request, SourceTime end_timestamp) {
   const auto [first_bundle, awaits_history] =
       request.first_bundle ? JoinPoint{*request.first_bundle, request.starts_at_join_point}
-                           : find_delayed_join_point();
+                           : find_live_start(request.resume_bundle);
   subscriptions_.push_back(
       {.link = &link,
        .stream = request.stream,
@@ -267,6 +276,9 @@ void OutputStreams::accept(Subscription& subscription) {
   accepted.playout_delay = config.request.playout_delay;
   if (max_viewer_delay_ > 0us && subscription.is_start_optional && accepted.first_bundle < last_join_bundle_)
     accepted.backlog_end = last_join_bundle_ + 1;
+  if (subscription.is_start_optional && accepted.first_bundle > last_join_bundle_ &&
+      log_.find_checkpoint(last_join_bundle_, log_.get_commit_index()))
+    accepted.skipped_join_point = last_join_bundle_;
   subscription.link->send(accepted);
 }
 

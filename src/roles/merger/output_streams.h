@@ -25,6 +25,7 @@ class OutputStreams {
 
   /// Holds `release` until the entry at `index` is committed.
   void enqueue_releases(LogIndex index, Release release) {
+    if (const auto* video = std::get_if<VideoRelease>(&release)) video_end_ = video->bundle + 1;
     uncommitted_.push_back({index, std::move(release)});
   }
   /// `commit_index` must have reached the entries whose releases were not enqueued.
@@ -89,6 +90,8 @@ class OutputStreams {
 
   /// Returns a join point that the most delayed output has passed, or the oldest one in the log.
   JoinPoint find_delayed_join_point() const;
+  /// Returns where a subscription without a first bundle starts.
+  JoinPoint find_live_start(std::optional<BundleIndex> resume_bundle) const;
   /// Returns a join point at or before `bundle`, or else the earliest bundle on the way that the log retains.
   JoinPoint find_join_point(BundleIndex bundle) const;
   /// Returns false while `subscription` waits for its join point.
@@ -117,6 +120,8 @@ class OutputStreams {
   BundleIndex deferral_end_bundle_ = 0;
   BundleIndex replay_join_bundle_ = 0;
   bool are_joins_deferred_ = false;
+  /// Includes the uncommitted releases, which a new leader's viewers may have from its predecessor.
+  BundleIndex video_end_;
   const Duration max_output_delay_;
   const Duration max_viewer_delay_;
   std::function<void()> request_flush_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "adapters/directory/zone_layout.h"
+
 namespace tracksplit {
 namespace {
 
@@ -58,9 +60,14 @@ void ProcessorPool::handle_load(NodeId node, const ProcessorLoad& load) {
 
 void ProcessorPool::add_inherited_processor(NodeId node) {
   const NodeEntry* entry = directory_.find_node(node);
-  if (entry == nullptr || entry->state == NodeState::lost || placement_.find_processor(node) != nullptr)
-    return;
-  dial_processor(*entry).is_inherited = true;
+  if (entry == nullptr || entry->state == NodeState::lost) return;
+  if (placement_.find_processor(node) == nullptr) {
+    const NodeEntry* self = directory_.find_node(directory_.get_self_id());
+    ProcessorView& processor = dial_processor(*entry);
+    processor.is_inherited = true;
+    processor.is_in_own_zone = self != nullptr && self->zone == entry->zone;
+  }
+  ProcessorPlacement::delay_return(*placement_.find_processor(node), runtime_.get_observed_time());
 }
 
 ProcessorView& ProcessorPool::dial_processor(const NodeEntry& entry) {
@@ -148,14 +155,34 @@ void ProcessorPool::update_window() {
   // of mergers that have no use for it yet would starve the registrations.
   if (!has_replicas_ && size < pool.size()) size = 0;
   const NodeEntry* self = directory_.find_node(directory_.get_self_id());
+  const ZoneLayout layout(directory_.get_nodes());
+  const bool has_local_share = self != nullptr && layout.has_zone_share(role_, self->zone);
+  const auto is_local = [&](const NodeEntry* entry) { return has_local_share && entry->zone == self->zone; };
+  const auto remote_begin = std::ranges::stable_partition(pool, is_local).begin();
+  const std::span local(pool.begin(), remote_begin);
+  const std::span remote(remote_begin, pool.end());
+  const double position = has_local_share ? layout.get_position(*self, 0)
+                                          : static_cast<double>(own_rank) / static_cast<double>(merger_count);
+  for (const std::span<const NodeEntry*> ring : {local, remote}) {
+    std::ranges::rotate(ring, ring.begin() + static_cast<ptrdiff_t>(position * std::ssize(ring)));
+  }
+  // Two thirds of the window are in this zone. The rest is for when those processors are busy or fail.
+  const size_t remote_size = std::min(size / 3, remote.size());
+  auto local_end = pool.begin();
+  for (size_t count = 0; local_end != remote_begin && count < size - remote_size; ++local_end)
+    count += ZoneLayout::is_usable(**local_end) ? 1 : 0;
+  std::rotate(local_end, remote_begin, pool.end());
+
+  for (const auto& [id, processor] : placement_.get_processors())
+    processor->is_in_own_zone = is_local(&processor->entry);
   size_t offset = 0;
   // The coordinator's `down` is only a hint, so such a node is dialed too, without counting toward the size.
   for (size_t up_count = 0; offset < pool.size() && up_count < size; ++offset) {
-    const NodeEntry& entry = *pool[(own_rank * pool.size() / merger_count + offset) % pool.size()];
-    if (entry.state == NodeState::up && !entry.is_avoided) ++up_count;
+    const NodeEntry& entry = *pool[offset];
+    if (ZoneLayout::is_usable(entry)) ++up_count;
     ProcessorView& processor = dial_processor(entry);
     processor.is_in_window = true;
-    processor.is_in_own_zone = self != nullptr && self->zone == entry.zone;
+    processor.is_in_own_zone = is_local(&entry);
     processor.is_inherited = false;
   }
   covers_pool_ = offset == pool.size() && self != nullptr;

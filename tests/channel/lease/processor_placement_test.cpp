@@ -54,24 +54,63 @@ TEST_F(ProcessorPlacementTest, PoolIsNotExhaustedWithinTheConnectTimeout) {
   EXPECT_TRUE(placement.is_exhaustion_certain(now + 2s, 2s));
 }
 
-TEST_F(ProcessorPlacementTest, OwnZoneWinsOnlyPlannedLeasesOnSimilarlyIdleProcessors) {
+TEST_F(ProcessorPlacementTest, OwnZoneWinsWhileItsProcessorIsIdle) {
   struct Case {
     uint64_t local_microcores;
     uint64_t remote_microcores;
     Reservation reservation;
+    bool has_replay;
     bool is_local;
   };
-  for (const Case& item : {Case{110'000, 100'000, Reservation::planned, true},
-                           Case{130'000, 100'000, Reservation::planned, false},
-                           Case{1'100'000, 1'050'000, Reservation::planned, false},
-                           Case{110'000, 100'000, Reservation::failover, false},
-                           Case{110'000, 100'000, Reservation::duplicate, false}}) {
+  for (const Case& item : {Case{900'000, 100'000, Reservation::planned, false, true},
+                           Case{1'100'000, 1'050'000, Reservation::planned, false, false},
+                           Case{900'000, 100'000, Reservation::failover, false, true},
+                           Case{900'000, 100'000, Reservation::duplicate, false, true},
+                           Case{1'000'000, 100'000, Reservation::failover, true, false}}) {
     placement.get_processors().clear();
     add_processor({.reserved = {item.remote_microcores, 10}});
     add_processor({.reserved = {item.local_microcores, 10}})->is_in_own_zone = true;
-    const ProcessorHandle chosen = placement.choose_processor({1000, item.reservation}, now);
+    const ProcessorHandle chosen = placement.choose_processor(
+        {.cost_microcores = 1000, .reservation = item.reservation, .has_replay = item.has_replay}, now);
     EXPECT_EQ(chosen->is_in_own_zone, item.is_local) << item.local_microcores;
   }
+}
+
+TEST_F(ProcessorPlacementTest, LanguagesShareTheZonesProcessorsUnlessThereIsOnlyOne) {
+  const auto place_languages = [this] {
+    std::vector<NodeId> chosen;
+    for (int count = 0; count < 4; ++count)
+      chosen.push_back(
+          placement.choose_processor({.cost_microcores = 1000, .avoided = chosen, .is_language = true}, now)
+              ->entry.id);
+    return chosen;
+  };
+  for (int count = 0; count < 4; ++count) add_lanes(0);
+  placement.find_processor(NodeId{1})->is_in_own_zone = true;
+  EXPECT_THAT(place_languages(), testing::UnorderedElementsAre(NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}));
+  placement.find_processor(NodeId{2})->is_in_own_zone = true;
+  EXPECT_THAT(place_languages(), testing::UnorderedElementsAre(NodeId{1}, NodeId{1}, NodeId{2}, NodeId{2}));
+}
+
+TEST_F(ProcessorPlacementTest, LeaseReturnsToTheZoneAfterADelayIfThatHasIdleCapacity) {
+  const PlacementRequest request{.cost_microcores = 1000, .reservation = Reservation::optional_move};
+  const ProcessorHandle remote = add_processor({.reserved = {10'000, 10}});
+  const ProcessorHandle local = add_processor({.reserved = {900'000, 100}});
+  local->is_in_own_zone = true;
+  EXPECT_FALSE(should_shed(remote, 0));
+  local->load->reserved.microcores = 700'000;
+  ProcessorPlacement::delay_return(*remote, now - 29s);
+  EXPECT_FALSE(should_shed(remote, 0));
+  ProcessorPlacement::delay_return(*remote, now - 30s);
+  ASSERT_TRUE(should_shed(remote, 0));
+  EXPECT_EQ(placement.choose_move_target(*remote, request, now), local);
+  EXPECT_FALSE(should_shed(local, 0.99));
+}
+
+TEST_F(ProcessorPlacementTest, SmallImbalanceOfIdleProcessorsMovesNothing) {
+  const ProcessorHandle source = add_processor({.reserved = {160'000, 160}});
+  add_processor({.reserved = {100'000, 100}});
+  EXPECT_FALSE(should_shed(source, 0.99));
 }
 
 TEST_F(ProcessorPlacementTest, MeasuredLoadOfAnIdleProcessorMovesNothing) {

@@ -77,6 +77,8 @@ TEST_P(MixedPoolTest, TrackThatNearlyFillsACoreWorksOffItsBacklog) {
 constexpr SyntheticWork indivisible_work{.cpu = 10ms, .decode_cpu = 10ms};
 
 TEST_P(MixedPoolTest, SmallTracksMoveAwayForTheFailoverOfALargeOne) {
+  // With zones, the small tracks may leave a restarted processor empty enough for the large one.
+  plan.cluster.zone_count = 1;
   plan.workloads.front().source.keyframe_interval = 100ms;
   std::vector<int> frame_rates(17, 10);
   frame_rates.push_back(80);

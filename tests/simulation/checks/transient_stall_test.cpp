@@ -1,4 +1,3 @@
-#include "known_issues/expected_failure.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {
@@ -39,14 +38,14 @@ class TransientStallTest : public ScriptedRunTest, public testing::WithParamInte
   }
 
   /// Leaves the mergers more CPU time than they need, in slices that make them announce a lag.
-  void add_cpu_contention() {
+  void add_cpu_contention(double core_count = 0.45) {
     for (SimulatedNode* merger : get_cluster().list_nodes(Role::merger))
-      merger->host.set_cpu_quota(CpuQuota{.core_count = 0.45, .time_slice = 40ms});
+      merger->host.set_cpu_quota(CpuQuota{.core_count = core_count, .time_slice = 40ms});
     run_for(2s);
   }
 
   void expect_no_suspension() {
-    run_for(4s);
+    run_for(5s);
     for (ChannelWorkload& workload : run->get_workloads()) {
       ASSERT_GT(workload.get_incarnation_count(), 0);
       ASSERT_TRUE(workload.get_service().suspensions.empty()) << workload.get_service().name;
@@ -96,15 +95,17 @@ TEST_P(ThreadedStallTest, PauseOfTheMachineSuspendsNothing) {
   add_cpu_contention();
   pause_nodes({Role::ingest, Role::merger, Role::video_processor, Role::audio_processor, Role::edge},
               duration);
-  run_for(4s);
-  const auto suspended_count = std::ranges::count_if(run->get_workloads(), [](ChannelWorkload& workload) {
-    EXPECT_GT(workload.get_incarnation_count(), 0);
-    return !workload.get_service().suspensions.empty();
-  });
-  if (duration < 1800ms) {
-    EXPECT_KNOWN_ISSUE(suspended_count > 0) << "the pause suspends channels needlessly";
-  }
-  EXPECT_EQ(suspended_count, 0);
+  expect_no_suspension();
+}
+
+TEST_P(ThreadedStallTest, PauseOfOneMergerSuspendsNothing) {
+  // The other two take over its leaderships.
+  add_cpu_contention(0.45 * 1.5);
+  SimulatedRuntime& host = get_cluster().list_nodes(Role::merger).front()->host;
+  host.pause();
+  run_for(duration);
+  host.resume();
+  expect_no_suspension();
 }
 
 INSTANTIATE_TEST_SUITE_P(Durations, ThreadedStallTest, testing::Values(1000, 1400, 1800),

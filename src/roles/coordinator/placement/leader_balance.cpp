@@ -30,6 +30,8 @@ bool is_improvement(const ClusterState& state, NodeId source, NodeId target, int
                     LeaderBalance balance) {
   const int64_t source_weight = state.get_status(source).usage.leader_weight;
   const int64_t target_weight = state.get_status(target).usage.leader_weight;
+  if (balance == LeaderBalance::home_zone)
+    return !state.had_busy_network(target) && !state.is_avoided(target) && target_weight <= source_weight;
   // The remaining mergers have little slack, so they share the leaderships more evenly.
   if (balance == LeaderBalance::outage && !state.had_busy_network(target) && !state.is_avoided(target))
     return source_weight >= target_weight + target_weight / 20 + 2 * weight;

@@ -16,6 +16,8 @@ enum class LeaderBalance : uint8_t {
   outage,
   /// The leader's network is busy.
   congestion,
+  /// The leader has left the channel's home zone. A handover is cheaper than the move of everything else.
+  home_zone,
 };
 
 /// Returns the follower that should lead `channel` instead, among those that pass `is_allowed`, or none.

@@ -25,6 +25,10 @@ class MergerShortlist {
     std::set<std::pair<int64_t, NodeId>> by_weight;
   };
 
+  std::vector<NodeId> list_neighbors(NodeId node, const std::string& zone, size_t count) const;
+  /// Returns the untroubled merger next to `ingest` that leads least, or none.
+  NodeId find_leader_next_to(NodeId ingest) const;
+
   const ClusterState& state_;
   std::map<std::string, Zone> zones_;
   std::map<NodeId, Weights> weights_;

@@ -16,7 +16,7 @@ constexpr size_t min_replica_count = replication_factor - 1;
 
 /// A merger shares its channels with about this many others: enough to spread its leaderships when it fails,
 /// and few enough for replication messages to batch.
-constexpr size_t preferred_peer_count = 6;
+constexpr size_t preferred_peer_count = 4;
 /// Locality wins over balance until a merger exceeds the lightest by this share plus this many channels.
 constexpr int64_t balance_slack_percent = 15;
 constexpr int64_t balance_slack_channel_count = 4;
@@ -71,6 +71,19 @@ int compute_peer_set_cost(const ClusterState& state, const Candidate& candidate,
   return cost;
 }
 
+/// The zones' neighboring mergers form closed groups, with two of each zone, which share ingests and edges.
+bool is_in_leader_group(const ClusterState& state, const Candidate& candidate,
+                        const std::vector<NodeId>& members) {
+  const NodeEntry* leader = members.empty() ? nullptr : state.get_view().find_node(members.front());
+  if (leader == nullptr) return true;
+  const ZoneLayout& layout = state.get_layout();
+  const size_t group_count = layout.get_nodes(Role::merger, leader->zone).size() / 2;
+  const auto get_group = [&](const NodeEntry& merger) {
+    return static_cast<size_t>(layout.get_position(merger) * static_cast<double>(group_count));
+  };
+  return get_group(*leader) == get_group(*candidate.node);
+}
+
 /// Chooses the candidate that joins `members`: by links, machine, overload and zone, then pacing,
 /// then balance within a slack, then locality.
 const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>& candidates,
@@ -95,6 +108,7 @@ const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>
       min_weight + min_weight * balance_slack_percent / 100 + weight * balance_slack_channel_count;
   keep_minimal(candidates, [&](const Candidate& candidate) {
     return std::tuple(candidate.usage->demand.weight > max_weight,
+                      !is_in_leader_group(state, candidate, members),
                       compute_peer_set_cost(state, candidate, members), candidate.usage->demand.weight);
   });
   return candidates.front();
@@ -106,7 +120,8 @@ NodeId choose_leader(const ClusterState& state, const std::vector<Candidate>& ca
   const auto get_rank = [&](const Candidate& candidate) {
     int64_t leader_weight = candidate.usage->leader_weight;
     if (ingest_entry != nullptr && candidate.node->zone == ingest_entry->zone)
-      leader_weight -= weight / 2 + leader_weight * zone_slack_percent / 100;
+      leader_weight -= weight / 2 + leader_weight * zone_slack_percent / 100 +
+                       (is_next_to_ingest(state, *candidate.node, *ingest_entry) ? 2 * weight : 0);
     const NodeId id = candidate.node->id;
     return std::tuple(is_poorly_connected(state, id), is_likely_overloaded(state, id),
                       compute_excess_disk_percent(state.get_status(id)), candidate.node->is_avoided,
@@ -114,6 +129,17 @@ NodeId choose_leader(const ClusterState& state, const std::vector<Candidate>& ca
                       candidate.usage->demand.weight);
   };
   return std::ranges::min(candidates, {}, get_rank).node->id;
+}
+
+/// The first follower gets the payloads, and is the likely successor. Of two that are equally fit, it is the
+/// one that has fewer such channels.
+void order_followers(const ClusterState& state, std::vector<NodeId>& replicas) {
+  const std::string& leader_zone = state.get_view().find_node(replicas.front())->zone;
+  std::ranges::stable_sort(replicas.begin() + 1, replicas.end(), {}, [&](NodeId merger) {
+    const NodeEntry& node = *state.get_view().find_node(merger);
+    return std::tuple(node.zone == leader_zone, !is_untroubled(state, node),
+                      state.get_status(merger).usage.follower_weight);
+  });
 }
 
 /// A running broadcast may use a merger whose disk space is fully reserved, at the cost of a shorter
@@ -168,6 +194,12 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
     if (node.role == Role::merger) mergers.push_back(id);
   }
   return choose_replicas_among(state, mergers, demand, ingest);
+}
+
+bool is_next_to_ingest(const ClusterState& state, const NodeEntry& merger, const NodeEntry& ingest) {
+  const ZoneLayout& layout = state.get_layout();
+  return merger.zone == ingest.zone && layout.get_nodes(Role::ingest, ingest.zone).size() > 1 &&
+         layout.do_arcs_overlap(merger, ingest);
 }
 
 bool is_untroubled(const ClusterState& state, const NodeEntry& merger) {
@@ -228,6 +260,7 @@ std::variant<std::vector<NodeId>, Error> choose_replicas_among(const ClusterStat
     if (replicas.size() >= min_replica_count && has_broken_link(state, member, replicas)) break;
     replicas.push_back(member);
   }
+  order_followers(state, replicas);
   return replicas;
 }
 

@@ -36,6 +36,8 @@ bool has_replica_capacity(const ClusterState& state, const ChannelEntry& channel
 std::variant<std::vector<NodeId>, Error> choose_replicas_among(const ClusterState& state,
                                                                const std::vector<NodeId>& mergers,
                                                                const ReplicaDemand& demand, NodeId ingest);
+/// One of the few mergers that lead the channels of `ingest`, if its zone has several ingests.
+bool is_next_to_ingest(const ClusterState& state, const NodeEntry& merger, const NodeEntry& ingest);
 /// `merger` can start a channel at once, and nothing but its load ranks it below another.
 bool is_untroubled(const ClusterState& state, const NodeEntry& merger);
 

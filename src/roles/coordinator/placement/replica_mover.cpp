@@ -7,6 +7,7 @@
 #include "roles/coordinator/admission/admission.h"
 #include "roles/coordinator/admission/merger_bandwidth.h"
 #include "roles/coordinator/placement/connectivity.h"
+#include "roles/coordinator/placement/entry_edges.h"
 #include "roles/coordinator/placement/leader_balance.h"
 
 namespace tracksplit {
@@ -87,6 +88,7 @@ void ReplicaMover::plan_moves(float late_share, bool is_link_state_known) {
   next_rebalance_time_ = state_.now() + rebalance_interval;
   rebalance_leaders();
   if (budget_.allows_rebalancing()) rebalance_replicas(stable_mergers);
+  update_entry_edges();
 }
 
 bool ReplicaMover::has_failed(NodeId merger) const {
@@ -271,28 +273,57 @@ bool ReplicaMover::is_balanceable(const ChannelEntry& channel) const {
          });
 }
 
-void ReplicaMover::rebalance_leaders() {
+NodeId ReplicaMover::choose_leader_move(const ChannelEntry& channel, bool has_source_budget,
+                                        const std::function<bool(NodeId)>& is_allowed) const {
   using enum LeaderBalance;
+  const NodeId source = channel.replicas.front();
+  // Only a move because of congestion must wait for its effect on the source.
+  NodeId target =
+      budget_.is_in_outage() ? choose_next_leader(state_, channel, outage, is_allowed) : NodeId::none;
+  if (target != NodeId::none || !has_source_budget) return target;
+  if (state_.has_busy_network(source)) return choose_next_leader(state_, channel, congestion, is_allowed);
+  if (!budget_.allows_rebalancing()) return NodeId::none;
+  if (!is_in_home_zone(state_, channel, source) && channel.retiring.empty() &&
+      state_.get_status(channel.id).complete_voter_count == replication_factor) {
+    target = choose_next_leader(state_, channel, home_zone, [&](NodeId merger) {
+      return is_in_home_zone(state_, channel, merger) && is_allowed(merger);
+    });
+  }
+  return target == NodeId::none && is_balanceable(channel)
+             ? choose_next_leader(state_, channel, routine, is_allowed)
+             : target;
+}
+
+void ReplicaMover::rebalance_leaders() {
   MoveCounts move_counts;
-  for (const auto& [id, channel] : state_.get_view().get_channels()) {
-    if (!is_movable(channel) || is_changing_member(channel)) continue;
-    const NodeId source = channel.replicas.front();
-    const int64_t max_count = 1 + state_.get_status(source).usage.leader_count / leaders_per_move;
-    const auto has_budget = [&](NodeId merger) { return move_counts[merger] < max_count; };
-    NodeId target = NodeId::none;
-    // Only a move because of congestion must wait for its effect on the source.
-    if (budget_.is_in_outage()) target = choose_next_leader(state_, channel, outage, has_budget);
-    if (target == NodeId::none && has_budget(source)) {
-      if (state_.has_busy_network(source)) {
-        target = choose_next_leader(state_, channel, congestion, has_budget);
-      } else if (budget_.allows_rebalancing() && is_balanceable(channel)) {
-        target = choose_next_leader(state_, channel, routine, has_budget);
-      }
+  // The channels that can return to their home zone go first.
+  for (const bool is_return : {true, false}) {
+    for (const auto& [id, channel] : state_.get_view().get_channels()) {
+      if (!is_movable(channel) || is_changing_member(channel)) continue;
+      const NodeId source = channel.replicas.front();
+      if (is_return && (channel.entry_edges.empty() || is_in_home_zone(state_, channel, source))) continue;
+      const int64_t max_count = 1 + state_.get_status(source).usage.leader_count / leaders_per_move;
+      const NodeId target = choose_leader_move(channel, move_counts[source] < max_count, [&](NodeId merger) {
+        return move_counts[merger] < max_count && (!is_return || is_in_home_zone(state_, channel, merger));
+      });
+      if (target == NodeId::none) continue;
+      ++move_counts[source];
+      ++move_counts[target];
+      move_leader(channel, target);
     }
-    if (target == NodeId::none) continue;
-    ++move_counts[source];
-    ++move_counts[target];
-    move_leader(channel, target);
+  }
+}
+
+void ReplicaMover::update_entry_edges() {
+  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    if (!budget_.allows_rebalancing()) return;
+    if (!is_movable(channel) || !is_balanceable(channel)) continue;
+    std::vector<NodeId> edges = choose_entry_edges(state_, id, channel.replicas, channel.entry_edges);
+    if (edges == channel.entry_edges) continue;
+    budget_.count_leader_move();
+    ChannelEntry changed = channel;
+    changed.entry_edges = std::move(edges);
+    state_.put_channel(std::move(changed));
   }
 }
 

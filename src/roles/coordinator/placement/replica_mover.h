@@ -43,6 +43,11 @@ class ReplicaMover {
   std::vector<NodeId> update_stable_mergers();
   bool is_balanceable(const ChannelEntry& channel) const;
   void rebalance_leaders();
+  /// Returns the follower that should lead `channel`, among those that pass `is_allowed`, or none.
+  NodeId choose_leader_move(const ChannelEntry& channel, bool has_source_budget,
+                            const std::function<bool(NodeId)>& is_allowed) const;
+  /// Gives a new home zone to the channels whose leaders stay away, and replaces failed entry edges.
+  void update_entry_edges();
   void rebalance_replicas(const std::vector<NodeId>& mergers);
   bool should_move(const ChannelEntry& channel, NodeId source, const NodeEntry& target) const;
   NodeId find_least_leading_follower(const ChannelEntry& channel) const;
