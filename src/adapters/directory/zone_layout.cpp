@@ -32,18 +32,21 @@ bool ZoneLayout::is_usable(const NodeEntry& node) {
   return node.state == NodeState::up && !node.is_avoided && takes_work(node);
 }
 
+const ZoneLayout::Rings& ZoneLayout::get_rings(Role role) const {
+  static const Rings no_rings;
+  const auto found = rings_.find(role);
+  return found == rings_.end() ? no_rings : found->second;
+}
+
 std::span<const NodeId> ZoneLayout::get_nodes(Role role, const std::string& zone) const {
-  const auto zones = rings_.find(role);
-  if (zones == rings_.end()) return {};
-  const auto ring = zones->second.find(zone);
-  return ring == zones->second.end() ? std::span<const NodeId>() : ring->second;
+  const Rings& rings = get_rings(role);
+  const auto ring = rings.find(zone);
+  return ring == rings.end() ? std::span<const NodeId>() : ring->second;
 }
 
 size_t ZoneLayout::count_nodes(Role role) const {
   size_t count = 0;
-  if (const auto zones = rings_.find(role); zones != rings_.end()) {
-    for (const auto& [zone, ring] : zones->second) count += ring.size();
-  }
+  for (const auto& [zone, ring] : get_rings(role)) count += ring.size();
   return count;
 }
 

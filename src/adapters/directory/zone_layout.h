@@ -18,6 +18,9 @@ class ZoneLayout {
   /// Up and not avoided. An edge that only records or pushes does not count.
   static bool is_usable(const NodeEntry& node);
 
+  /// By zone.
+  using Rings = std::map<std::string, std::vector<NodeId>>;
+  const Rings& get_rings(Role role) const;
   std::span<const NodeId> get_nodes(Role role, const std::string& zone) const;
   /// The zone has enough nodes of `role` for its share of the mergers.
   bool has_zone_share(Role role, const std::string& zone) const;
@@ -42,7 +45,7 @@ class ZoneLayout {
   size_t count_nodes(Role role) const;
   double get_arc_length(const NodeEntry& node) const;
 
-  std::map<Role, std::map<std::string, std::vector<NodeId>>> rings_;
+  std::map<Role, Rings> rings_;
   size_t edge_count_ = 0;
   size_t edge_zone_count_ = 0;
 };

@@ -13,8 +13,9 @@ constexpr size_t min_probed_peer_count = 3;
 /// network carries none.
 constexpr Duration probing_duration = default_timing.close_timeout;
 constexpr Duration min_probed_delay = default_timing.get_min_jitter() / 4;
-/// With each echo, so that the round trip of a longer route stops counting as congestion.
-constexpr Duration min_round_trip_increase = 1ms;
+/// With each periodic echo, so that the round trip of a longer route stops counting as congestion. A load
+/// that grows for minutes must still show.
+constexpr Duration min_round_trip_increase = 100us;
 
 }  // namespace
 
@@ -27,12 +28,12 @@ void NetworkMeter::handle_echo(ManagedLink& link, const Echo& echo) {
   if (!echo.is_reply) return link.send(Echo{.is_reply = true, .send_time = echo.send_time});
   if (!link.congestion_probes.empty() && link.congestion_probes.front().first == Instant(echo.send_time)) {
     congestion_.add_reply(link.congestion_probes.front().second, runtime_.get_observed_time());
+    link.min_round_trip_time = std::min(link.min_round_trip_time, runtime_.now() - Instant(echo.send_time));
     return link.congestion_probes.pop_front();
   }
-  link.probe_time.reset();
+  const Duration increase = std::exchange(link.probe_time, std::nullopt) ? 0us : min_round_trip_increase;
   const Duration sample = runtime_.now() - std::clamp(Instant(echo.send_time), Instant(), runtime_.now());
-  link.min_round_trip_time =
-      std::min(sample - min_round_trip_increase, link.min_round_trip_time) + min_round_trip_increase;
+  link.min_round_trip_time = std::min(sample - increase, link.min_round_trip_time) + increase;
   extend_probing(sample - link.min_round_trip_time);
   // Queueing only adds to a sample, so the estimate falls at once and rises gradually.
   const Duration limit = link.round_trip_time_ == 0us ? timing_.silence_timeout : 2 * link.round_trip_time_;

@@ -36,6 +36,7 @@ void read_policy(const ConfigTable& table, ClusterPolicy& policy) {
   read_base_urls(table, "playback_urls", policy.playback_urls, {"http://", "https://"});
   table.read("retention_s", policy.retention, 1ms);
   table.read("payload_copies", policy.payload_copy_count, min_payload_copy_count, max_payload_copy_count);
+  read_mebibytes(table, "max_delay_memory_mib", policy.max_delay_memory_size, 64, 1 << 20);
   table.read("headroom_fraction", policy.headroom.fraction, 0, 0.9);
   table.read("spare_nodes", policy.headroom.spare_node_count, 1, 1000);
   table.read("spare_zones", policy.headroom.spare_zone_count, 0, 1000);

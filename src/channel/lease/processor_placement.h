@@ -40,6 +40,8 @@ struct ProcessorView {
   Instant up_time;
   Instant down_time;
   Instant last_saturation_time;
+  /// The latest time at which a unit was sent that it has answered in its track's usual time.
+  Instant timely_send_time;
   /// Until then, its leases move only if it is busy.
   Instant return_time;
   /// A processor that was slow is the last resort until then.

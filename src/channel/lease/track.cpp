@@ -88,7 +88,8 @@ void Track::handle_message(NodeId processor, const LeaseAccepted& message, Insta
   if (!message.is_ready) {
     // A stage that is still starting after a change of the leader is a slow one.
     const bool is_resumed = lease->get_epoch().term != context_.last_epoch.term;
-    return lease->set_expected_ready_time(now + message.startup_time.value_or(is_resumed ? LeaseTiming::max_stall : 0us));
+    return lease->set_expected_ready_time(
+        now + message.startup_time.value_or(is_resumed ? LeaseTiming::max_stall : 0us));
   }
   lease->mark_ready(now);
   if (message.startup_time) startup_time_ = message.startup_time;

@@ -43,6 +43,8 @@ void Track::handle_message(NodeId processor, WorkResult message, Instant now) {
   const std::optional<Duration> latency = lease->store_result(std::move(message), now);
   mark_parameters_proven(*lease);
   if (latency && lease == holder_.get()) holder_latency_ = *latency;
+  if (latency && latency_.is_measured() && *latency <= latency_.get_stage_threshold())
+    view.timely_send_time = std::max(view.timely_send_time, now - *latency);
   // The outliers of a failing holder must not become its norm.
   const bool is_failing = state_ == TrackState::hedging && latency > config_.stage.max_latency;
   if (latency && lease == holder_.get() && !is_failing) latency_.add_sample(*latency, now);

@@ -26,6 +26,11 @@ Instant Track::get_late_time(const Lease& lease, Instant now) const {
   if (has_duplicate())
     threshold =
         lease.get_processor().is_responsive() ? latency_.get_peak_latency() : latency_.get_recent_latency();
+  // The processor has answered later units of other tracks on time, so this is a burst of the stage, which
+  // would repeat on another processor.
+  if (&lease == holder_.get() && !has_duplicate() && lease.get_processor().timely_send_time > *send_time)
+    threshold =
+        std::max(threshold, std::min(config_.stage.max_latency, threshold + LeaseTiming::max_replay_time));
   // A stage that looks ahead holds its last results back while the publisher stalls.
   const Duration unit_interval = context_.state.get_config().request.rates[source_].unit_interval;
   if (now - lease.get_last_send_time() > 2 * unit_interval) {
@@ -113,7 +118,8 @@ Instant Track::get_fallback_time(Instant now) const {
   }
   // The output has stalled under the previous leader already, and that leader's hedge is still starting.
   if (state_ == TrackState::hedging && holder_->get_processor().health == ProcessorHealth::silent &&
-      candidate_->get_epoch().term != context_.last_epoch.term && candidate_->is_starting_until(stall_deadline))
+      candidate_->get_epoch().term != context_.last_epoch.term &&
+      candidate_->is_starting_until(stall_deadline))
     return std::min(stall_deadline, admission_time + schedule_.get_passthrough_delay());
   if (now < stall_deadline || !holder_->get_processor().is_up()) return stall_deadline;
 

@@ -35,6 +35,8 @@ struct ClusterPolicy {
   ExportPolicy exports;
   uint8_t payload_copy_count = min_payload_copy_count;
   HeadroomPolicy headroom;
+  /// What the replicas of one merger may keep in memory for playout and output delays.
+  uint64_t max_delay_memory_size = uint64_t{2} << 30U;
   /// What both pools together may reserve, if their processors share cores.
   std::optional<double> max_stage_cores;
   /// The replicas of a merger that has been silent for this long move to other mergers. Of the 3 s that a

@@ -5,6 +5,7 @@
 #include "adapters/stage/media_stage_configs.h"
 #include "base/core/channel_settings.h"
 #include "base/core/check.h"
+#include "base/core/payload_copies.h"
 #include "roles/coordinator/admission/merger_bandwidth.h"
 #include "roles/coordinator/metadata/unverified_edits.h"
 #include "roles/coordinator/placement/entry_edges.h"
@@ -19,6 +20,8 @@ constexpr int64_t weight_per_record = 20;
 /// second with four languages.
 constexpr int64_t nominal_weight = 5'000'000;
 constexpr int64_t nominal_kbps = 333'000;
+/// See ReplicaLog.
+constexpr int64_t max_delay_cache_size = 64 * 1024 * 1024;
 /// The log outlives the retention time by up to one checkpoint interval and one segment.
 constexpr Duration truncation_lag = 10s;
 /// Far more channels than can start before a merger stores its view, or in one second.
@@ -61,6 +64,8 @@ ReplicaDemand compute_replica_demand(const ChannelConfig& config) {
   }
   demand.weight += demand.kbps;
   demand.disk_bytes = demand.kbps * ((config.retention + truncation_lag) / 1ms) / 8;
+  demand.delay_bytes =
+      std::min<int64_t>(demand.kbps * (compute_max_viewer_delay(config) / 1ms) / 8, max_delay_cache_size);
   demand.kbps += lane_kbps;
   demand.weight += lane_kbps;
   return demand;
@@ -362,10 +367,14 @@ void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
   ReplicaDemand demand = channel.config ? compute_replica_demand(*channel.config) : ReplicaDemand{};
   if (!is_running) demand.kbps = demand.weight = 0;
 
+  // A standby keeps its disk space, because it stores the entries while another merger is away.
+  const size_t copy_count = channel.config ? count_payload_copies(*channel.config) : replication_factor;
+  const NodeId standby = channel.replicas.size() > copy_count ? channel.replicas.back() : NodeId::none;
   const auto reserve_capacity = [&](NodeId merger) -> MergerUsage& {
     MergerUsage& usage = node_statuses_[merger].usage;
     usage.replica_count += sign;
-    usage.demand.kbps += sign * demand.kbps;
+    if (merger != standby) usage.demand.kbps += sign * demand.kbps;
+    usage.demand.delay_bytes += sign * demand.delay_bytes;
     usage.demand.disk_bytes += sign * demand.disk_bytes;
     TRACKSPLIT_CHECK(usage.replica_count >= 0 && usage.demand.kbps >= 0 && usage.demand.disk_bytes >= 0);
     return usage;

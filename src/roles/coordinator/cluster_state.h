@@ -20,12 +20,15 @@ struct ReplicaDemand {
   int64_t disk_bytes = 0;
   /// Bandwidth and record rate in one figure, for balancing.
   int64_t weight = 0;
+  /// The entries of its delay, which a replica keeps in memory.
+  int64_t delay_bytes = 0;
 };
 
 ReplicaDemand compute_replica_demand(const ChannelConfig& config);
 
 struct MergerUsage {
-  /// Retiring replicas count for capacity, but not for `demand.weight`.
+  /// Retiring replicas count for capacity, but not for `demand.weight`. Standbys do not count for
+  /// `demand.kbps`.
   int64_t replica_count = 0;
   int64_t starting_count = 0;
   int64_t live_count = 0;
@@ -62,6 +65,8 @@ struct NodeStatus {
   /// When `load` arrived, and the latest report with a `sync_delay` of at least slow_sync_delay.
   Instant report_time = Instant::min();
   Instant slow_sync_time = Instant::min();
+  /// Since then, has_slow_disk has held without interruption, if it holds now.
+  Instant first_slow_sync_time = Instant::min();
   LoadSignal signal;
   /// Mergers: empty until one has reported on its current connection.
   std::optional<StorageActivity> storage;

@@ -221,10 +221,18 @@ class Edge::Impl {
 
   const NodeEntry* find_relocation_target(const ChannelEntry& channel) {
     const Feed* feed = feeds_.find_live_feed(channel.id);
-    if (feed == nullptr || load_.get_audience(channel.name).viewer_count > max_relocated_viewer_count ||
-        feed->count_viewers() > max_relocated_viewer_count)
+    const NodeEntry* target = feed == nullptr ? nullptr : topology_.find_ranked_edge(channel.name, 0);
+    if (target == nullptr) relocated_channels_.erase(channel.id);
+    if (target == nullptr || relocated_channels_.contains(channel.id) ||
+        load_.get_audience(channel.name).viewer_count > max_relocated_viewer_count)
       return nullptr;
-    return topology_.find_replaced_edge(channel.name);
+    return feed->count_viewers() > max_relocated_viewer_count ? nullptr : target;
+  }
+
+  void relocate_viewers(ChannelId channel, const NodeEntry& edge) {
+    std::erase_if(relocated_channels_, [this](ChannelId id) { return feeds_.find_live_feed(id) == nullptr; });
+    relocated_channels_.insert(channel);
+    for (const auto& [id, session] : sessions_) session->advise_relocation(channel, edge);
   }
 
   void run_drain_step() {
@@ -265,16 +273,15 @@ class Edge::Impl {
   Instant drain_deadline_;
   std::optional<PeriodicTimer> drain_timer_;
   SwitchSchedule switch_schedule_{runtime_, directory_, [this](uint64_t group) { advise_group(group); }};
+  /// Each feed's viewers are advised once, because the entry edge of a large audience sends them back.
+  std::set<ChannelId> relocated_channels_;
   RelocationSchedule relocation_schedule_{
       runtime_,
       directory_,
       links_,
       {.find_target = [this](const ChannelEntry& channel,
                              const NodeEntry&) { return find_relocation_target(channel); },
-       .on_due =
-           [this](ChannelId channel, const NodeEntry& edge) {
-             for (const auto& [id, session] : sessions_) session->advise_relocation(channel, edge);
-           }}};
+       .on_due = std::bind_front(&Impl::relocate_viewers, this)}};
 };
 
 Edge::Edge(Runtime& runtime, Directory& directory, EdgeOptions options)

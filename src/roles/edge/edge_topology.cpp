@@ -30,12 +30,6 @@ const NodeEntry* EdgeTopology::find_ranked_edge(const std::string& channel_name,
   return own_rank <= rank ? nullptr : directory_.find_node(edges[rank]);
 }
 
-const NodeEntry* EdgeTopology::find_replaced_edge(const std::string& channel_name) {
-  if (!has_trees()) return nullptr;
-  const std::vector<NodeId> edges = list_entry_edges(channel_name);
-  return edges.size() == 2 && edges[1] == directory_.get_self_id() ? directory_.find_node(edges[0]) : nullptr;
-}
-
 const NodeEntry* EdgeTopology::find_failover_edge(const std::string& channel_name) {
   if (!has_trees()) return nullptr;
   const NodeEntry* best = nullptr;

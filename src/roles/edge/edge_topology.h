@@ -35,8 +35,6 @@ class EdgeTopology {
   /// Rank 0 is the first entry edge, and rank 1 replaces it when it is marked down. Null if this edge has
   /// that rank or a lower one, or if there are no trees.
   const NodeEntry* find_ranked_edge(const std::string& channel_name, size_t rank);
-  /// Returns the first entry edge if this edge is the second, and null otherwise.
-  const NodeEntry* find_replaced_edge(const std::string& channel_name);
   /// Returns another entry edge, in another zone if possible, or null.
   const NodeEntry* find_failover_edge(const std::string& channel_name);
   const NodeEntry* find_parent(const std::string& channel_name);

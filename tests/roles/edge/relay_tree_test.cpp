@@ -80,6 +80,30 @@ TEST_P(RelayTreeTest, ViewersEnterInTheZoneOfThePreferredLeaderWithoutARelay) {
   }
 }
 
+TEST_P(RelayTreeTest, AssignedEntryEdgeIsTheRootOfItsZone) {
+  assign_zones();
+  view.channels.at(first_channel).entry_edges = {edges[4].directory->get_self_id(),
+                                                 edges[5].directory->get_self_id()};
+  add_viewers(3);
+  EXPECT_EQ(edges[4].get_metric("/item_count"), 3);
+  add_viewers(100);
+  EXPECT_EQ(count_merger_subscriptions(), 3);
+  EXPECT_EQ(
+      edges[4].get_metric("/gauges/relayed_feed_count") + edges[5].get_metric("/gauges/relayed_feed_count"),
+      0);
+  expect_all_live(50ms);
+}
+
+TEST_P(RelayTreeTest, ChangingEntryEdgesFormNoCycle) {
+  add_viewers(100);
+  // Edges look for a new parent every 2 s, so they act on different assignments.
+  for (size_t count = 0; count < 40; ++count) {
+    view.channels.at(first_channel).entry_edges = {edges[count % 3].directory->get_self_id()};
+    simulation.run_for(700ms);
+  }
+  expect_all_live(100ms);
+}
+
 TEST_P(RelayTreeTest, ViewersOfAFailedEntryEdgeGatherInAnotherZone) {
   assign_zones();
   add_viewers(3);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "base/core/timing.h"
 
 namespace tracksplit {
@@ -65,6 +67,37 @@ std::optional<Error> check_shared_cores(const ClusterState& state, int64_t added
       fmt::format("needed_cores={:.3f} max_stage_cores={:.3f}", needed_cores, *limit));
 }
 
+/// The publishers of the spare nodes, or of the spare zones, must find connections at the other ingests.
+std::optional<Error> check_ingest_reserve(const ClusterState& state) {
+  int64_t publisher_count = 0;
+  std::vector<int64_t> node_limits;
+  std::vector<int64_t> zone_limits;
+  for (const auto& [zone, ingests] : state.get_layout().get_rings(Role::ingest)) {
+    zone_limits.push_back(0);
+    for (const NodeId id : ingests) {
+      const NodeStatus& status = state.get_status(id);
+      node_limits.push_back(state.get_view().find_node(id)->max_item_count);
+      if (node_limits.back() == 0) return std::nullopt;
+      zone_limits.back() += node_limits.back();
+      publisher_count += status.load.item_count;
+    }
+  }
+  if (node_limits.empty()) return std::nullopt;
+  const auto sum_remaining = [](std::vector<int64_t>& limits, size_t spare_count) {
+    std::ranges::sort(limits);
+    limits.resize(limits.size() - std::min(spare_count, limits.size() - 1));
+    return std::reduce(limits.begin(), limits.end());
+  };
+  const HeadroomPolicy& headroom = state.get_policy().headroom;
+  const int64_t max_count = std::min(sum_remaining(node_limits, headroom.spare_node_count),
+                                     sum_remaining(zone_limits, headroom.spare_zone_count));
+  if (publisher_count < max_count) return std::nullopt;
+  return make_capacity_refusal(
+      "ingest connections",
+      fmt::format("publisher_count={} has reached the {} that would remain after a failure", publisher_count,
+                  max_count));
+}
+
 }  // namespace
 
 NodeList list_processors(const ClusterState& state, Source pool, NodeState node_state) {
@@ -122,7 +155,7 @@ std::optional<Error> check_ingest_capacity(const ClusterState& state, NodeId ing
   const NodeEntry* node = state.get_view().find_node(ingest);
   if (node == nullptr) return std::nullopt;
   const bool lacks_network = state.get_status(ingest).signal.get_network().is_overloaded();
-  if (!lacks_network && !state.is_overloaded(ingest)) return std::nullopt;
+  if (!lacks_network && !state.is_overloaded(ingest)) return check_ingest_reserve(state);
   if (const NodeEntry* spare = find_spare_ingest(state)) {
     return Error{.code = ErrorCode::unavailable,
                  .message = "this ingest is overloaded",

@@ -25,8 +25,11 @@ int64_t compute_mean_kbps(const MergerUsage& usage) {
 const char* find_exhausted_share(const ClusterState& state, const NodeEntry& merger,
                                  const ReplicaDemand& demand) {
   const NodeStatus& status = state.get_status(merger.id);
+  if (demand.delay_bytes != 0 && std::cmp_greater(status.usage.demand.delay_bytes + demand.delay_bytes,
+                                                  state.get_policy().max_delay_memory_size))
+    return "merger memory for delays";
   // The first channel is exempt, so that a small merger can still run one.
-  if (status.usage.demand.kbps == 0) return nullptr;
+  if (status.usage.demand.weight == 0) return nullptr;
   if (status.signal.get_network().is_overloaded() || state.network.is_exhausted())
     return "merger network (measured queueing delay)";
   const int64_t needed_kbps = status.usage.demand.kbps + demand.kbps;

@@ -120,7 +120,10 @@ void NodeRegistry::handle_load(NodeId id, const NodeLoad& load) {
   status.stutter.add_report(load);
   status.load = load;
   const Instant previous_time = std::exchange(status.report_time, state_.now());
-  if (load.disk.sync_delay >= slow_sync_delay) status.slow_sync_time = state_.now();
+  if (load.disk.sync_delay >= slow_sync_delay) {
+    if (!state_.has_slow_disk(node->id)) status.first_slow_sync_time = state_.now();
+    status.slow_sync_time = state_.now();
+  }
   status.signal.add_report(node->role, load, state_.count_channels(*node),
                            state_.now() - std::max(previous_time, status.disconnect_time));
   if (node->role == Role::merger) update_eligibility(state_, *node);

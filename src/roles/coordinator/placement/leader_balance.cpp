@@ -1,6 +1,7 @@
 #include "roles/coordinator/placement/leader_balance.h"
 
 #include "base/core/output_delay.h"
+#include "base/core/payload_copies.h"
 #include "base/core/timing.h"
 #include "roles/coordinator/placement/connectivity.h"
 
@@ -49,6 +50,11 @@ bool is_improvement(const ClusterState& state, NodeId source, NodeId target, int
 
 }  // namespace
 
+bool is_standby(const ClusterState& state, const ChannelEntry& channel, NodeId merger) {
+  return channel.config && count_payload_copies(*channel.config) < replication_factor &&
+         contains_node(state.get_status(channel.id).backfilling_voters, merger);
+}
+
 NodeId choose_next_leader(const ClusterState& state, const ChannelEntry& channel, LeaderBalance balance,
                           const std::function<bool(NodeId)>& is_allowed) {
   const ChannelStatus& status = state.get_status(channel.id);
@@ -62,7 +68,7 @@ NodeId choose_next_leader(const ClusterState& state, const ChannelEntry& channel
   const int64_t weight = compute_replica_demand(*channel.config).weight;
   const auto get_rank = [&](NodeId merger) {
     return std::tuple(state.had_busy_network(merger), state.is_avoided(merger),
-                      state.get_status(merger).usage.leader_weight);
+                      is_standby(state, channel, merger), state.get_status(merger).usage.leader_weight);
   };
   NodeId best = NodeId::none;
   for (const NodeId merger : std::span(channel.replicas).subspan(1)) {

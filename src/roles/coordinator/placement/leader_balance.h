@@ -1,8 +1,8 @@
 #pragma once
 
 // A leader sends a channel's log to the followers, its units to processors and its output to edges, while a
-// follower sends almost nothing. A handover copies nothing, so it is the cheapest way to relieve a link. See
-// journal/zone-recovery.md.
+// follower sends almost nothing. A handover to a follower that holds the log copies nothing, so it is the
+// cheapest way to relieve a link. See journal/zone-recovery.md.
 
 #include "roles/coordinator/cluster_state.h"
 
@@ -19,6 +19,10 @@ enum class LeaderBalance : uint8_t {
   /// The leader has left the channel's home zone. A handover is cheaper than the move of everything else.
   home_zone,
 };
+
+/// `merger` is a follower that stores no entries of `channel`, or not all yet. As its leader or its first
+/// follower, it must first copy the log.
+bool is_standby(const ClusterState& state, const ChannelEntry& channel, NodeId merger);
 
 /// Returns the follower that should lead `channel` instead, among those that pass `is_allowed`, or none.
 NodeId choose_next_leader(const ClusterState& state, const ChannelEntry& channel, LeaderBalance balance,

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "adapters/directory/holders.h"
+#include "base/core/payload_copies.h"
 #include "base/core/timing.h"
 #include "roles/coordinator/admission/admission.h"
 #include "roles/coordinator/admission/merger_bandwidth.h"
@@ -31,6 +32,17 @@ constexpr int64_t leaders_per_move = 24;
 constexpr int64_t replica_imbalance_percent = 25;
 /// A merger that still fetches this many histories is not balanced, so that repairs keep the disks.
 constexpr int64_t max_incomplete_count = 4;
+
+/// Between two copies of a log that one leader of few channels sends to standbys. Their heads, of about 2 s
+/// each, then add about one channel to its traffic.
+constexpr Duration copy_interval = 2s;
+/// A disk that stalls for less keeps its replicas, if their other voters can commit without it.
+constexpr Duration min_disk_stall_time = 5 * load_report_interval;
+
+bool has_standby(const ChannelEntry& channel) {
+  return channel.replicas.size() == replication_factor &&
+         count_payload_copies(*channel.config) < replication_factor;
+}
 
 bool is_movable(const ChannelEntry& channel) {
   return channel.state != ChannelState::starting && channel.config && !channel.is_log_lost &&
@@ -81,7 +93,7 @@ void ReplicaMover::plan_moves(float late_share, bool is_link_state_known) {
     adopt_leader(channel);
     evacuate_leader(channel, move_counts);
     channel.replicas.size() < replication_factor ? add_replica(channel) : evacuate_replica(channel);
-    if (!budget_.is_in_outage()) leave_avoided_mergers(channel, move_counts);
+    budget_.is_in_outage() ? demote_failed_follower(channel) : leave_avoided_mergers(channel, move_counts);
   }
   const std::vector<NodeId> stable_mergers = update_stable_mergers();
   if (state_.now() < next_rebalance_time_) return;
@@ -106,6 +118,16 @@ bool ReplicaMover::is_leaving_for_good(NodeId merger) const {
 
 bool ReplicaMover::is_evacuating(NodeId merger) const {
   return is_running(merger) && !state_.is_eligible(merger);
+}
+
+bool ReplicaMover::has_brief_disk_stall(const ChannelEntry& channel, NodeId merger) const {
+  const NodeStatus& status = state_.get_status(merger);
+  return state_.is_available(merger) && state_.has_slow_disk(merger) && !lacks_throughput(status.load) &&
+         !status.load.disk.is_congested && !status.load.disk.is_full &&
+         status.slow_sync_time - status.first_slow_sync_time < min_disk_stall_time &&
+         std::ranges::all_of(channel.replicas, [&](NodeId other) {
+           return other == merger || (state_.is_eligible(other) && !state_.has_slow_disk(other));
+         });
 }
 
 Duration ReplicaMover::get_lag_timeout(NodeId leader, NodeId voter) const {
@@ -179,7 +201,7 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
   // A backfill can make a merger temporarily ineligible. Its replacement would start the same backfill again,
   // so a voter that keeps up with the leader stays until it has the history.
   const auto may_leave = [&](NodeId merger) {
-    return merger != status.leader && is_evacuating(merger) &&
+    return merger != status.leader && is_evacuating(merger) && !has_brief_disk_stall(channel, merger) &&
            !(state_.is_available(merger) && state_.get_status(merger).signal.get_disk().was_recently_high() &&
              status.complete_voter_count < replication_factor &&
              contains_node(status.backfilling_voters, merger));
@@ -286,12 +308,59 @@ NodeId ReplicaMover::choose_leader_move(const ChannelEntry& channel, bool has_so
   if (!is_in_home_zone(state_, channel, source) && channel.retiring.empty() &&
       state_.get_status(channel.id).complete_voter_count == replication_factor) {
     target = choose_next_leader(state_, channel, home_zone, [&](NodeId merger) {
-      return is_in_home_zone(state_, channel, merger) && is_allowed(merger);
+      return is_in_home_zone(state_, channel, merger) && !is_standby(state_, channel, merger) &&
+             is_allowed(merger);
     });
   }
   return target == NodeId::none && is_balanceable(channel)
              ? choose_next_leader(state_, channel, routine, is_allowed)
              : target;
+}
+
+void ReplicaMover::demote_failed_follower(const ChannelEntry& channel) {
+  if (has_standby(channel) && channel.retiring.empty() && has_failed(channel.replicas[1]) &&
+      is_running(channel.replicas[0]) && is_running(channel.replicas[2])) {
+    // Nothing moves, so a handover need not wait.
+    const Instant placement_time = state_.get_status(channel.id).placement_time;
+    swap_followers(channel);
+    state_.get_status(channel.id).placement_time = placement_time;
+  }
+}
+
+bool ReplicaMover::may_start_copy(NodeId source, NodeId target) const {
+  return std::ranges::all_of(std::array{source, target}, [this](NodeId merger) {
+    const auto found = next_copy_times_.find(merger);
+    return found == next_copy_times_.end() || state_.now() >= found->second;
+  });
+}
+
+void ReplicaMover::record_copy(NodeId source, NodeId target) {
+  std::erase_if(next_copy_times_, [this](const auto& item) { return state_.now() >= item.second; });
+  const int64_t copy_count = 1 + state_.get_status(source).usage.leader_count / leaders_per_move;
+  next_copy_times_[source] =
+      state_.now() + (state_.has_busy_network(source) ? 2 : 1) * copy_interval / copy_count;
+  next_copy_times_[target] = state_.now() + copy_interval / (2 * copy_count);
+}
+
+void ReplicaMover::rebalance_followers(const ChannelEntry& channel) {
+  if (!has_standby(channel)) return;
+  const NodeId leader = channel.replicas[0];
+  const NodeId standby = channel.replicas[2];
+  const int64_t source_weight = state_.get_status(channel.replicas[1]).usage.follower_weight;
+  const int64_t excess = source_weight - state_.get_status(standby).usage.follower_weight;
+  const DirectoryView& view = state_.get_view();
+  if (excess <= source_weight * replica_imbalance_percent / 100 +
+                    2 * compute_replica_demand(*channel.config).weight ||
+      state_.had_busy_network(leader) || state_.is_avoided(standby) || !may_start_copy(leader, standby) ||
+      count_conflicts(state_, channel, standby, *view.find_node(standby)) != 0)
+    return;
+  record_copy(leader, standby);
+  budget_.count_replica_move();
+  swap_followers(channel);
+}
+
+void ReplicaMover::swap_followers(const ChannelEntry& channel) {
+  state_.set_placement(channel.id, {channel.replicas[0], channel.replicas[2], channel.replicas[1]}, {});
 }
 
 void ReplicaMover::rebalance_leaders() {
@@ -304,11 +373,14 @@ void ReplicaMover::rebalance_leaders() {
       if (is_return && (channel.entry_edges.empty() || is_in_home_zone(state_, channel, source))) continue;
       const int64_t max_count = 1 + state_.get_status(source).usage.leader_count / leaders_per_move;
       const NodeId target = choose_leader_move(channel, move_counts[source] < max_count, [&](NodeId merger) {
-        return move_counts[merger] < max_count && (!is_return || is_in_home_zone(state_, channel, merger));
+        return move_counts[merger] < max_count &&
+               (!is_standby(state_, channel, merger) || may_start_copy(source, merger)) &&
+               (!is_return || is_in_home_zone(state_, channel, merger));
       });
       if (target == NodeId::none) continue;
       ++move_counts[source];
       ++move_counts[target];
+      if (is_standby(state_, channel, target)) record_copy(source, target);
       move_leader(channel, target);
     }
   }
@@ -319,7 +391,10 @@ void ReplicaMover::update_entry_edges() {
     if (!budget_.allows_rebalancing()) return;
     if (!is_movable(channel) || !is_balanceable(channel)) continue;
     std::vector<NodeId> edges = choose_entry_edges(state_, id, channel.replicas, channel.entry_edges);
-    if (edges == channel.entry_edges) continue;
+    if (edges == channel.entry_edges) {
+      rebalance_followers(channel);
+      continue;
+    }
     budget_.count_leader_move();
     ChannelEntry changed = channel;
     changed.entry_edges = std::move(edges);
@@ -388,10 +463,11 @@ bool ReplicaMover::should_move(const ChannelEntry& channel, NodeId source, const
 }
 
 NodeId ReplicaMover::find_least_leading_follower(const ChannelEntry& channel) const {
-  const auto get_rank = [this](NodeId merger) {
+  const auto get_rank = [&](NodeId merger) {
     const NodeStatus& status = state_.get_status(merger);
     return std::tuple(status.is_partitioned, status.was_evacuated, state_.has_slow_disk(merger),
-                      state_.is_avoided(merger), status.usage.leader_weight);
+                      state_.is_avoided(merger), is_standby(state_, channel, merger),
+                      status.usage.leader_weight);
   };
   NodeId best = NodeId::none;
   for (const NodeId merger : std::span(channel.replicas).subspan(1)) {

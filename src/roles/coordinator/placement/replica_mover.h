@@ -26,6 +26,7 @@ class ReplicaMover {
   bool is_leaving_for_good(NodeId merger) const;
   /// `merger` is running, but is draining or ineligible.
   bool is_evacuating(NodeId merger) const;
+  bool has_brief_disk_stall(const ChannelEntry& channel, NodeId merger) const;
   /// For how long `voter` may lag behind `leader`, which must be in the view, before it is replaced.
   Duration get_lag_timeout(NodeId leader, NodeId voter) const;
   /// The last of its replicas does not vote yet.
@@ -42,6 +43,14 @@ class ReplicaMover {
   /// Returns the mergers that have been fit for a while.
   std::vector<NodeId> update_stable_mergers();
   bool is_balanceable(const ChannelEntry& channel) const;
+  /// Keeps a failed first follower from getting the entries back as soon as it returns.
+  void demote_failed_follower(const ChannelEntry& channel);
+  /// Whether `source` may send a further log to the standby `target` now.
+  bool may_start_copy(NodeId source, NodeId target) const;
+  void record_copy(NodeId source, NodeId target);
+  /// Moves the entries of `channel` to its standby, if that stores far fewer than its first follower.
+  void rebalance_followers(const ChannelEntry& channel);
+  void swap_followers(const ChannelEntry& channel);
   void rebalance_leaders();
   /// Returns the follower that should lead `channel`, among those that pass `is_allowed`, or none.
   NodeId choose_leader_move(const ChannelEntry& channel, bool has_source_budget,
@@ -61,6 +70,8 @@ class ReplicaMover {
   Instant next_evacuation_time_;
   Instant next_rebalance_time_;
   std::map<NodeId, Instant> eligible_since_;
+  /// When each merger may take part in the next copy to a standby.
+  std::map<NodeId, Instant> next_copy_times_;
   /// As of the current pass.
   IncomingCounts incoming_counts_;
   bool is_link_state_known_ = false;

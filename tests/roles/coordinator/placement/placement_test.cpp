@@ -69,6 +69,85 @@ TEST_F(PlacementTest, LargeClusterIsBalancedAndLocal) {
   EXPECT_EQ(get_counter("replica_move_count") + get_counter("leader_move_count"), 0);
 }
 
+TEST_F(PlacementTest, BriefDiskStallMovesLeadershipsButOnlyALongOneReplicas) {
+  start_with_channels(6, 12);
+  TestNode& merger = *mergers_[0];
+  merger.load.disk.sync_delay = 600ms;
+  simulation_.run_for(750ms);
+  EXPECT_EQ(count_leaders(merger), 0);
+  merger.load.disk.sync_delay = 1ms;
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_counter("replica_move_count"), 0);
+  merger.load.disk.sync_delay = 600ms;
+  simulation_.run_for(2500ms);
+  EXPECT_GT(get_counter("replica_move_count"), 0);
+}
+
+TEST_F(PlacementTest, DelayedChannelIsRefusedWithoutMemoryForItsDelay) {
+  policy_.max_delay_memory_size = 64 << 20;
+  start_cluster(3);
+  const auto open_delayed_channel = [this](const std::string& name) {
+    ChannelRequest request = make_request(name);
+    request.rates.video.kbps = 8000;
+    request.playout_delay = 20s;
+    return open_channel(request);
+  };
+  EXPECT_TRUE(std::holds_alternative<ChannelId>(open_delayed_channel("first")));
+  const OpenResult result = open_delayed_channel("second");
+  ASSERT_TRUE(std::holds_alternative<Error>(result));
+  EXPECT_TRUE(std::get<Error>(result).message.starts_with("merger memory for delays exhausted"));
+  start_channel("live");
+}
+
+TEST_F(PlacementTest, IngestsKeepConnectionsForThePublishersOfAFailedOne) {
+  start_cluster(3);
+  ingest_->entry.max_item_count = 10;
+  kill_node(*ingest_);
+  start_node(*ingest_);
+  add_node({.role = Role::ingest, .max_item_count = 10});
+  wait_for_nodes();
+  // Both ingests report each channel as a publisher.
+  for (int index = 0; index < 5; ++index) {
+    start_channel(fmt::format("channel{}", index));
+    simulation_.run_for(1s);
+  }
+  const OpenResult result = open_channel(make_request("refused"));
+  ASSERT_TRUE(std::holds_alternative<Error>(result));
+  EXPECT_TRUE(std::get<Error>(result).message.starts_with("ingest connections exhausted"));
+}
+
+TEST_F(PlacementTest, ReturningZoneGetsOneCopyAtATimeFromEachLeader) {
+  policy_.payload_copy_count = 2;
+  edit_report_ = [this](ChannelReport& report) {
+    if (const ChannelEntry* channel = get_view().find_channel(report.channel))
+      report.backfilling_voters = {channel->replicas.back()};
+  };
+  start_with_channels(9, 90, StartRetry::enabled);
+  const auto count_holders_in_zone = [this] {
+    int count = 0;
+    for (const auto& [id, channel] : get_view().get_channels()) {
+      for (const NodeId merger : std::span(channel.replicas).first(2))
+        count += get_node(merger).entry.zone == "zone-1" ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_NEAR(count_holders_in_zone(), 60, 6);
+  for (TestNode* merger : mergers_) {
+    if (merger->entry.zone == "zone-1") kill_node(*merger);
+  }
+  simulation_.run_for(10s);
+  EXPECT_EQ(count_holders_in_zone(), 0);
+  for (TestNode* merger : mergers_) {
+    if (!merger->directory) start_node(*merger);
+  }
+  refresh_reports();
+  simulation_.run_for(1900ms);
+  EXPECT_LE(count_holders_in_zone(), 6);
+  simulation_.run_for(90s);
+  EXPECT_GE(count_holders_in_zone(), 45);
+  EXPECT_EQ(get_counter("replica_move_count"), 0);
+}
+
 TEST_F(PlacementTest, ReplicasNeverShareAMachineOnceThereAreThree) {
   start_cluster(0);
   for (const char* machine : {"a", "b", "c"}) add_machine(machine);
