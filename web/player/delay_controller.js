@@ -7,6 +7,9 @@
 export const STALL_LEVELS_S = { default: 0.1, firefox: 0.17 };
 const MAX_STALL_LEVEL_S = 0.4;
 const STALL_LEVEL_STEP_S = 0.03;
+// Chromium's level varies by this much. If it stalls before the player holds it, the freeze lasts 0.33 s however short the
+// outage is. Only `lowest` takes that risk.
+const STALL_MARGINS_S = { smooth: 0.02, default: 0.02, lowest: 0 };
 // The default covers the failover of an edge, a merger or an audio processor, and of a video processor that has a
 // duplicate. Without one, that freezes the picture for 0.2 to 0.4 s, which `smooth` shortens by its 170 ms of further
 // delay. Choose it where a rare freeze costs more than delay (journal/player.md).
@@ -51,7 +54,7 @@ export class DelayController {
 
   /** @param {keyof typeof MIN_BUFFERS_S} delay @param {number} stallLevel */
   constructor(delay, stallLevel = STALL_LEVELS_S.default) {
-    this.stallLevel = stallLevel;
+    this.stallLevel = Math.max(stallLevel, STALL_LEVELS_S.default + STALL_MARGINS_S[delay]);
     this.#delay = delay;
   }
 
