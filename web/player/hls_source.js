@@ -195,7 +195,7 @@ export class HlsSource extends HlsPlayback {
     adaptLatency(hls, HlsClass);
     /** @type {SegmentPrefetcher} */
     const prefetcher = new SegmentPrefetcher(hls, HlsClass, this.#loading.signal, this.#edges.retryBudget);
-    hls.on(Events.MANIFEST_LOADED, (_, { sessionData }) => {
+    hls.on(Events.MANIFEST_PARSED, (_, { sessionData }) => {
       this.#position.delayedLanguages = sessionData?.['tracksplit.delayed-languages']?.VALUE.split(',') ?? [];
     });
     this.followTracks(hls, HlsClass);
