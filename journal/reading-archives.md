@@ -13,7 +13,7 @@ After a takeover without a survivor, the earlier output was on the disks of the 
 | **Let any holder serve the entries that it knows as committed** | Chosen. A committed bundle is the same at every holder, so this needs no quorum. One mechanism serves both cases |
 
 The edge already let a viewer finish its generation in a replaced feed, and then spliced it by timestamp. An archive is such a feed, which a holder fills. The directory names the holders and the end of each takeover's loss,
-so a live viewer, which is past that end, asks nobody. The read stops 2 s after the loss: later, a cut-off majority may have continued with a backup encoder, whose timestamps would hide units of the new generation from the splice.
+so a live viewer, which is past that end, asks nobody. The read stops 4.5 s after the loss, because captions lag; 2 s lost some in one of 200 runs with faults during a shortage. It must stop, because later a cut-off majority may have continued with a backup encoder, whose timestamps would hide units of the new generation from the splice.
 
 Each simulated run that loses units now ends with a reader from the first bundle, under all of the viewers' checks.
 

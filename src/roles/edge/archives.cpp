@@ -3,9 +3,9 @@
 namespace tracksplit {
 namespace {
 
-/// Covers the captions that lag the lost audio. Much later, the log may be one that a cut-off majority has
-/// continued with another publisher.
-constexpr Duration read_margin = 2s;
+/// Covers the captions that lag the lost audio. After the replayed units, the log may be one that a cut-off
+/// majority has continued with another publisher.
+constexpr Duration read_margin = min_replay_duration * 9 / 10;
 
 }  // namespace
 

@@ -80,7 +80,8 @@ void BundleCache::set_references(const BundleVideo& video) {
   // Its last frame would otherwise mark it as a held picture.
   BundleVideo shown = video;
   if (!shown.frames.empty()) shown.frames.back().unit.flags &= ~unit_flags::decode_only;
-  split_video(references_.emplace(), {.body = {encode_to_bytes(shown)}});
+  references_ = Entry{};
+  split_video(*references_, {.body = {encode_to_bytes(shown)}});
 }
 
 bool BundleCache::add_video(const EncodedVideoPart& part, const BundleArrival& arrival, Instant now) {
