@@ -1,4 +1,4 @@
-set(fixed_cases minority_edge_holds_plain_viewers
+set(fixed_cases minority_edge_holds_plain_viewers outdated_store_ends_live_show merge_keeps_removed_mergers
                 silent_source_loses_units tls_half_close_truncates_response deposed_leader_loses_units)
 
 file(GLOB case_paths CONFIGURE_DEPENDS cases/*.py)

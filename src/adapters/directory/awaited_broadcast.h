@@ -24,8 +24,8 @@ std::optional<Error> check_awaited_broadcast(const View& view, const ChannelRequ
   if (!view.is_incarnation_removed(request.name, awaited)) return std::nullopt;
   // Nothing shows any more how the broadcast ended, so the backup may only publish under current settings.
   const ChannelEntry* latest = view.find_channel_by_name(request.name);
-  if (latest != nullptr &&
-      (!latest->config || get_operator_settings(latest, request.format) != OperatorSettings{}))
+  if ((latest != nullptr && !latest->config) ||
+      get_operator_settings(view, request.name, request.format) != OperatorSettings{})
     return std::nullopt;
   return Error{.code = ErrorCode::channel_ended,
                .message = "the broadcast that this backup has waited for has ended and expired"};

@@ -10,6 +10,8 @@ std::pair<uint64_t, uint32_t> get_config_order(const ChannelConfig& config) {
   return {get_parameters_revision(config), config.revision};
 }
 
+}  // namespace
+
 void merge_config(std::optional<ChannelConfig>& config, ChannelConfig other) {
   if (!config) {
     config = std::move(other);
@@ -18,8 +20,6 @@ void merge_config(std::optional<ChannelConfig>& config, ChannelConfig other) {
   if (get_config_order(other) > get_config_order(*config)) std::swap(*config, other);
   adopt_reservation(*config, other);
 }
-
-}  // namespace
 
 void ConfigCopies::add_copy(ChannelId channel, ChannelConfig config) {
   std::optional<ChannelConfig>& newest = configs_[{channel, config.request.name}];

@@ -6,6 +6,9 @@
 
 namespace tracksplit {
 
+/// Gives `config` the newer parameters and the larger reservation of itself and `other`.
+void merge_config(std::optional<ChannelConfig>& config, ChannelConfig other);
+
 /// Merges the nodes' copies of channel configurations by version. A node gets updates only for the channels
 /// that it serves, so even the newest view can hold an outdated copy.
 class ConfigCopies {

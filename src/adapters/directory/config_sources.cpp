@@ -13,7 +13,7 @@ bool ConfigSources::record_answer(NodeId merger, const DirectoryView& view, cons
     const bool needs_answers = self.role == Role::ingest
                                    ? !channel.config || std::ranges::none_of(holders, has_answered)
                                    : std::ranges::count(holders, self.id) != 0;
-    if (!needs_answers || channel.state == ChannelState::starting || channel.is_expired) continue;
+    if (!needs_answers || channel.state == ChannelState::starting) continue;
     for (const NodeId holder : holders) {
       if (holder != self.id && !has_answered(holder)) needed_.insert(holder);
     }

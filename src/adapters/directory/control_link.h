@@ -8,7 +8,7 @@ namespace tracksplit {
 /// A standby replaces a coordinator that has been silent for this long, so its nodes leave it then too.
 inline constexpr Duration coordinator_takeover_timeout = 4 * control_timing.heartbeat_interval;
 
-/// A node that has begun to send its view to a coordinator gets this long to complete it.
+/// A node or a coordinator that has begun to send a view or its copies gets this long to complete that.
 inline constexpr Duration view_transfer_timeout = 10s;
 
 inline bool is_new_broadcast(const OpenChannel& message) {

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Timing link_timing{control_timing.heartbeat_interval, coordinator_takeover_timeout,
                              control_timing.close_timeout};
-/// A coordinator asks for a retry while it restores the directory, and counts on hearing every node soon.
+/// A coordinator whose store is behind counts on hearing every node soon.
 constexpr RetryOptions retry_options{.min_backoff = control_timing.heartbeat_interval / 2,
                                      .max_backoff = control_timing.heartbeat_interval * 3 / 2,
                                      .min_attempt_timeout = view_transfer_timeout,

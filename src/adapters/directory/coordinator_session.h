@@ -35,6 +35,8 @@ class CoordinatorSession {
   /// Ends the session, and starts the next one after a backoff, or at once with another coordinator.
   void restart();
 
+  /// A coordinator has the registration, and has not answered it yet.
+  bool is_registering() const { return deadline_.has_value(); }
   /// The coordinator of the session has not missed a heartbeat.
   bool is_responsive() const { return current_ != nullptr && !current_->link->is_suspected(); }
   Duration get_round_trip_time() const {

@@ -27,8 +27,8 @@ inline std::optional<std::string> find_token_refusal(const TokenVerdict& verdict
 /// See Directory::watch_name.
 using NameWatch = std::shared_ptr<const void>;
 
-/// A node's view of the cluster, and its connection to the coordinator. The view's version never decreases
-/// while the process runs, and the view stays usable while no coordinator is reachable.
+/// A node's view of the cluster, and its connection to the coordinator. The view stays usable while no
+/// coordinator is reachable.
 class Directory {
  public:
   /// Handlers run after the view has changed, and never inside a call.
@@ -45,8 +45,6 @@ class Directory {
     std::function<void()> on_block_change;
     /// Polled every activity_report_interval while a coordinator is reachable.
     std::function<ReportActivity()> measure_activity;
-    /// Mergers: returns the highest id among their replicas. Polled at each registration.
-    std::function<ChannelId()> get_highest_channel_id;
     /// Mergers: returns the ids of their replicas. Polled at each registration.
     std::function<std::vector<ChannelId>()> list_replica_ids;
   };
@@ -77,7 +75,7 @@ class Directory {
   }
   /// Returns the latest incarnation of `name`, or null.
   virtual const ChannelEntry* find_channel_by_name(const std::string& name) const = 0;
-  /// True only if the view proves that `channel` existed and that the coordinator has removed it.
+  /// Mergers: a coordinator has said that it has removed `channel`. The absence of an entry proves nothing.
   virtual bool is_channel_removed(ChannelId channel) const = 0;
   virtual const std::set<AccessBlock>& get_blocks() const {
     static const std::set<AccessBlock> no_blocks;

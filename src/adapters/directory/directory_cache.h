@@ -16,9 +16,8 @@ struct DirectoryCache {
 
   ViewVersion version;
   std::vector<Merger> mergers;
-  /// Mergers: an encoded snapshot with the configurations of their replicas, or empty. It repairs a metadata
-  /// store that was rolled back. It never becomes the view, so no merger acts on an outdated placement.
-  Bytes stored_view;
+  /// Formats 1 to 4 have stored a merger's whole view here.
+  RetiredField<Bytes> stored_view;
 };
 
 Bytes encode_directory_cache(const DirectoryCache& cache);

@@ -7,11 +7,11 @@
 #include "adapters/directory/config_sources.h"
 #include "adapters/directory/control_link.h"
 #include "adapters/directory/coordinator_session.h"
+#include "adapters/directory/copy_store.h"
 #include "adapters/directory/directory_view.h"
 #include "adapters/directory/name_watches.h"
 #include "adapters/directory/recent_activity.h"
 #include "adapters/directory/view_digest.h"
-#include "adapters/directory/view_history.h"
 #include "protocol/peer/export_messages.h"
 #include "protocol/peer/frame_time_messages.h"
 
@@ -50,6 +50,7 @@ class DirectoryClient::Impl {
       : runtime_(runtime),
         options_(std::move(options)),
         cache_(runtime, view_, options_),
+        copies_(std::exchange(options_.copies, {}), options_.store_copies),
         links_(runtime, hello_,
                {.on_frame = [this](Link& link, const Frame& frame) { handle_merger_frame(link, frame); },
                 .on_up = [this](Link& link) { send_fetch_request(link); }},
@@ -62,7 +63,6 @@ class DirectoryClient::Impl {
     self_.id = options_.self_id;
     self_.protocol_version = peer_protocol_version;
     self_.base_urls = options_.base_urls;
-    if (self_.role != Role::ingest) view_.hide_expired_entries();
     handlers_ = std::move(handlers);
     load_timer_.emplace(runtime_, load_report_interval, [this] {
       record_pause();
@@ -104,9 +104,7 @@ class DirectoryClient::Impl {
   bool probe_coordinator() { return is_registered_ && session_->probe_coordinator(); }
   const DirectoryView& get_view() const { return view_; }
 
-  bool is_channel_removed(ChannelId channel) const {
-    return self_.role == Role::merger && view_.is_channel_removed(channel);
-  }
+  bool is_channel_removed(ChannelId channel) const { return copies_.is_channel_removed(channel); }
 
   /// Null unless this is an ingest or an edge that has started.
   NameWatches* get_watches() { return watches_ ? &*watches_ : nullptr; }
@@ -205,6 +203,7 @@ class DirectoryClient::Impl {
   void handle_session_end() {
     pending_configs_.clear();
     pending_buckets_.reset();
+    copies_.handle_session_end();
     if (watches_) watches_->handle_session_end();
     if (!std::exchange(is_registered_, false)) return;
     spdlog::info("lost the session with the active coordinator");
@@ -216,36 +215,16 @@ class DirectoryClient::Impl {
   }
 
   void send_registration() {
-    const auto is_merger = [](const NodeEntry& node) {
-      return node.role == Role::merger && node.state != NodeState::lost;
-    };
-    const auto merger_count =
-        view_.is_initialized()
-            ? std::ranges::count_if(view_.get_nodes(),
-                                    [&](const auto& item) { return is_merger(item.second); })
-            : std::ranges::count_if(cache_.get_loaded_view().nodes, is_merger);
-    const ViewHistory history =
-        is_loaded_view_newer() ? ViewHistory(cache_.get_loaded_view()) : ViewHistory(view_);
-    RegisterNode registration{
-        self_,
-        get_known_version(),
-        view_.is_initialized() && !watches_,
-        has_configs_,
-        start_time_,
-        {},
-        cache_.get_loaded_view().version.number,
-        handlers_.get_highest_channel_id ? handlers_.get_highest_channel_id() : ChannelId::none,
-        static_cast<uint32_t>(merger_count),
-        history.get_branch_id()};
+    RegisterNode registration{self_, get_known_version(), start_time_};
+    if (!is_registered_ && self_.role == Role::merger) {
+      registration.copies = copies_.make_inventory(handlers_.list_replica_ids ? handlers_.list_replica_ids()
+                                                                              : std::vector<ChannelId>());
+    }
     if (!is_registered_ && !is_processor(self_.role)) {
       registration.digest = {compute_node_digest(view_), compute_block_digest(view_)};
       if (self_.role == Role::merger && has_configs_) registration.held_entries = view_.list_stamps();
     }
     send(registration);
-  }
-
-  bool is_loaded_view_newer() const {
-    return cache_.get_loaded_view().version.number > view_.get_version().number;
   }
 
   /// Asks the next merger. Earlier requests continue until their deadlines.
@@ -286,8 +265,9 @@ class DirectoryClient::Impl {
   void handle_frame(const Frame& frame) {
     if (on_export_frame_ && (frame.type == AssignExports::type || frame.type == FindRecordingReply::type))
       return on_export_frame_(frame);
-    dispatch_frame<RedirectNode, ChannelConfigNotice, DirectoryUpdate, OpenChannelReply, FetchView, DrainNode,
-                   MovePublisher, CheckStage, ViewBuckets, NameEntries, WatchConfirmed>(
+    dispatch_frame<RedirectNode, ChannelConfigNotice, DirectoryUpdate, OpenChannelReply, CopyUpdate,
+                   FetchCopies, DrainNode, MovePublisher, CheckStage, ViewBuckets, NameEntries,
+                   WatchConfirmed>(
         frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
   }
 
@@ -311,13 +291,16 @@ class DirectoryClient::Impl {
     // While registered, the view must stay at the version to which the coordinator's next delta applies.
     if (is_registered_ || !update.is_snapshot || update.version.cluster_id != get_known_version().cluster_id)
       return;
+    // The coordinator may keep this node waiting because its store is behind, and so is then the merger's
+    // view.
+    if (session_->is_registering() &&
+        (view_.is_initialized() ||
+         update.version.intent_commit.number < get_known_version().intent_commit.number))
+      return;
     configs.take_copies(update);
-    if (!is_acceptable(update.version) || cache_.has_diverged(update)) {
+    if (update.version.number < get_known_version().number) {
       if (!view_.is_initialized()) return;
       update = view_.make_snapshot();
-    }
-    for (const ChannelEntry& channel : cache_.get_loaded_view().channels) {
-      if (channel.config) configs.add_copy(channel.id, *channel.config);
     }
     for (ChannelEntry& channel : update.channels) {
       const ChannelEntry* known = view_.find_channel(channel.id);
@@ -342,21 +325,8 @@ class DirectoryClient::Impl {
       spdlog::error("the coordinator rejects this node: {}", end.rejection);
       last_rejection_ = end.rejection;
     }
-    if (end.superseded_cluster_id != 0 && end.superseded_cluster_id == get_known_version().cluster_id)
-      leave_cluster();
     session_->restart();
     if (end.is_lost && options_.on_lost) options_.on_lost();
-  }
-
-  /// The entries stay until the first snapshot of the next cluster replaces them.
-  void leave_cluster() {
-    spdlog::warn("leaving cluster_id={:x}, because the coordinators have restored the previous cluster",
-                 get_known_version().cluster_id);
-    close_fetches();
-    view_.apply_update({});
-    cache_.forget_cluster();
-    config_sources_ = {};
-    has_configs_ = false;
   }
 
   void handle_message(ChannelConfigNotice notice) {
@@ -394,19 +364,21 @@ class DirectoryClient::Impl {
     options_.check_stage(request, [this](const CheckStageReply& reply) { send(reply); });
   }
 
-  void handle_message(const FetchView& request) {
-    is_loaded_view_newer() ? send_snapshot(*session_, cache_.get_loaded_view())
-                           : send_view(*session_, request);
+  void handle_message(FetchCopies) {
+    std::vector<NodeId> mergers;
+    for (const DirectoryCache::Merger& merger : cache_.get_mergers()) mergers.push_back(merger.id);
+    copies_.send_report(std::move(mergers), [this](const CopyReport& report) { send(report); });
+  }
+
+  void handle_message(CopyUpdate update) {
+    for (const ChannelId channel : copies_.handle_update(std::move(update))) {
+      // Otherwise the next DirectoryUpdate announces the removal.
+      if (view_.find_channel(channel) == nullptr && handlers_.on_channel_change)
+        handlers_.on_channel_change(channel);
+    }
   }
 
   void handle_message(DirectoryUpdate update) {
-    if (!is_acceptable(update.version)) {
-      spdlog::warn(
-          "ignored a directory: cluster_id={:x} version={}; this node has cluster_id={:x} version={}",
-          update.version.cluster_id, update.version.number, get_known_version().cluster_id,
-          get_known_version().number);
-      return session_->restart();
-    }
     if (!is_registered_ && is_digest_outdated_) return session_->restart();
     if (pending_buckets_) add_bucket_changes(view_, *std::exchange(pending_buckets_, std::nullopt), update);
     for (ChannelEntry& channel : update.channels) {
@@ -428,17 +400,10 @@ class DirectoryClient::Impl {
     session_->mark_accepted();
     close_fetches();
     config_sources_ = {};
-    cache_.discard_loaded_view();
     if (watches_) watches_->handle_session_start();
     for (const auto& [channel, report] : reports_) send(ReportChannel{report});
     for (const auto& [serial, open] : opens_) send(open.message);
     for (const RepeatActivity& message : recent_activity_.repeat_reports(runtime_.now())) send(message);
-  }
-
-  bool is_acceptable(ViewVersion version) const {
-    const ViewVersion known = get_known_version();
-    return known.cluster_id == 0 ||
-           (version.cluster_id == known.cluster_id && version.number >= known.number);
   }
 
   void apply_update(DirectoryUpdate update) {
@@ -446,9 +411,7 @@ class DirectoryClient::Impl {
                                   !update.removed_blocks.empty();
     const ViewChanges changes = view_.apply_update(std::move(update));
     // The cluster id is durable before any handler stores data of that cluster.
-    const bool stores_view = self_.role == Role::merger;
-    if (!changes.nodes.empty() || cache_.get_version().cluster_id == 0) cache_.update_mergers(stores_view);
-    if (stores_view) cache_.schedule_view(has_block_change);
+    cache_.handle_update(!changes.nodes.empty());
     if (has_block_change && handlers_.on_block_change) handlers_.on_block_change();
     for (const NodeId node : changes.nodes) {
       if (const NodeEntry* entry = view_.find_node(node); entry != nullptr && may_dial(self_.role, *entry))
@@ -481,6 +444,7 @@ class DirectoryClient::Impl {
   DirectoryClientOptions options_;
   DirectoryView view_;
   CacheUpdater cache_;
+  CopyStore copies_;
   NodeEntry self_;
   Handlers handlers_;
   std::function<void(const Frame&)> on_export_frame_;

@@ -19,8 +19,8 @@ struct DirectoryClientOptions {
   std::vector<std::string> coordinator_addresses;
   /// The last value that an earlier process on this data directory passed to `store_cache`, or empty.
   Bytes cache;
-  /// Must replace the stored cache atomically and durably before it returns. It is called when the node first
-  /// joins a cluster, when the set of mergers or their addresses change, and when a merger stores its view.
+  /// Must replace the stored cache atomically. It is called when the node joins a cluster, when the mergers
+  /// or their addresses change, and at most once a second for the operator's changes.
   std::function<void(const Bytes&)> store_cache;
   /// Mergers: the concatenation of what an earlier process has passed to `store_copies`, or a prefix of it.
   Bytes copies;
@@ -39,8 +39,8 @@ struct DirectoryClientOptions {
 };
 
 /// Follows the directory of the active coordinator: one snapshot, then deltas. While no coordinator is
-/// reachable it fetches newer views from mergers. It binds to the first cluster that it joins and ignores the
-/// directory of any other, unless a coordinator reports that cluster as superseded.
+/// reachable it fetches newer views from mergers. It takes whatever a coordinator sends after it has
+/// accepted the registration, but no view of another cluster from a merger.
 ///
 /// A processor's view holds only its own entry and the lost mergers. Links to mergers identify themselves
 /// with a random id and Role::coordinator, so that they are never mistaken for the node's data links.

@@ -19,7 +19,7 @@ std::vector<Id> list_absent_ids(const std::map<Id, Entry>& current, const std::v
 
 ViewChanges DirectoryView::apply_update(DirectoryUpdate update) {
   version_ = update.version;
-  signature_ = std::move(update.signature);
+  unknown_ids_ = std::move(update.unknown_ids);
   next_channel_id_ = update.next_channel_id;
   cluster_version_ = std::max(cluster_version_, update.cluster_version);
   if (update.is_snapshot) {
@@ -30,9 +30,8 @@ ViewChanges DirectoryView::apply_update(DirectoryUpdate update) {
     update.channels.clear();
   } else if (update.is_snapshot) {
     update.removed_channels = list_absent_ids(channels_, update.channels);
-    for (const ChannelId id : list_absent_ids(hidden_channels_, update.channels)) hidden_channels_.erase(id);
   }
-  blocks_.insert(update.blocks.begin(), update.blocks.end());
+  for (const AccessBlock& block : update.blocks) set_blocked(block, true);
   for (const AccessBlock& block : update.removed_blocks) blocks_.erase(block);
   ViewChanges changes;
   for (NodeEntry& node : update.nodes) {
@@ -44,27 +43,24 @@ ViewChanges DirectoryView::apply_update(DirectoryUpdate update) {
   }
   for (ChannelEntry& channel : update.channels) {
     const ChannelId id = channel.id;
-    if (hides_expired_entries_ && channel.is_expired) {
-      put_hidden_channel(std::move(channel));
-      if (erase_channel(id)) changes.channels.push_back(id);
-    } else {
-      hidden_channels_.erase(id);
-      if (put_channel(std::move(channel))) changes.channels.push_back(id);
-    }
+    if (put_channel(std::move(channel))) changes.channels.push_back(id);
   }
   for (const ChannelId id : update.removed_channels) {
-    hidden_channels_.erase(id);
     if (erase_channel(id)) changes.channels.push_back(id);
   }
   return changes;
 }
 
+DirectoryUpdate DirectoryView::make_empty_update() const {
+  return {.version = version_,
+          .next_channel_id = next_channel_id_,
+          .cluster_version = cluster_version_,
+          .unknown_ids = unknown_ids_};
+}
+
 DirectoryUpdate DirectoryView::make_snapshot_without_channels() const {
-  DirectoryUpdate snapshot{.version = version_,
-                           .next_channel_id = next_channel_id_,
-                           .is_snapshot = true,
-                           .signature = signature_,
-                           .cluster_version = cluster_version_};
+  DirectoryUpdate snapshot = make_empty_update();
+  snapshot.is_snapshot = true;
   for (const auto& [id, node] : nodes_) snapshot.nodes.push_back(node);
   snapshot.blocks.assign(blocks_.begin(), blocks_.end());
   return snapshot;
@@ -73,9 +69,6 @@ DirectoryUpdate DirectoryView::make_snapshot_without_channels() const {
 DirectoryUpdate DirectoryView::make_snapshot() const {
   DirectoryUpdate snapshot = make_snapshot_without_channels();
   for (const auto& [id, channel] : channels_) snapshot.channels.push_back(channel);
-  for (const auto& [id, channel] : hidden_channels_) snapshot.channels.push_back(channel);
-  std::ranges::inplace_merge(snapshot.channels, snapshot.channels.begin() + std::ssize(channels_), {},
-                             &ChannelEntry::id);
   return snapshot;
 }
 
@@ -89,9 +82,12 @@ const ChannelEntry* DirectoryView::find_channel(ChannelId id) const {
   return found == channels_.end() ? nullptr : &found->second;
 }
 
+bool DirectoryView::is_id_unknown(ChannelId id) const {
+  return std::ranges::any_of(unknown_ids_, [id](const ChannelIdRange& range) { return range.contains(id); });
+}
+
 bool DirectoryView::is_channel_removed(ChannelId id) const {
-  const ChannelEntry* entry = find_channel(id);
-  return id != ChannelId::none && id < next_channel_id_ && (entry == nullptr || entry->is_expired);
+  return id != ChannelId::none && id < next_channel_id_ && !channels_.contains(id) && !is_id_unknown(id);
 }
 
 const ChannelEntry* DirectoryView::find_channel_by_name(const std::string& name) const {
@@ -101,9 +97,7 @@ const ChannelEntry* DirectoryView::find_channel_by_name(const std::string& name)
 
 std::vector<EntryStamp> DirectoryView::list_stamps() const {
   std::vector<EntryStamp> stamps;
-  for (const auto* entries : {&channels_, &hidden_channels_}) {
-    for (const auto& [id, entry] : *entries) stamps.push_back({id, entry.revision, entry.config.has_value()});
-  }
+  for (const auto& [id, entry] : channels_) stamps.push_back({id, entry.revision, entry.config.has_value()});
   return stamps;
 }
 
@@ -137,15 +131,10 @@ bool DirectoryView::put_channel(ChannelEntry channel) {
   return true;
 }
 
-void DirectoryView::put_hidden_channel(ChannelEntry channel) {
-  ChannelEntry& stored = hidden_channels_[channel.id];
-  const ChannelEntry* known = channels_.contains(channel.id) ? find_channel(channel.id) : &stored;
-  if (!channel.config && known->name == channel.name) channel.config = known->config;
-  stored = std::move(channel);
-}
-
-bool DirectoryView::set_blocked(const AccessBlock& block, bool is_blocked) {
-  return is_blocked ? blocks_.insert(block).second : blocks_.erase(block) != 0;
+void DirectoryView::set_blocked(const AccessBlock& block, bool is_blocked) {
+  // The earlier one may have another value.
+  blocks_.erase(block);
+  if (is_blocked) blocks_.insert(block);
 }
 
 bool DirectoryView::erase_node(NodeId id) { return nodes_.erase(id) != 0; }

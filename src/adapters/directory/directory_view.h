@@ -19,10 +19,10 @@ class DirectoryView {
  public:
   /// An entry of `update` that has no configuration keeps the one that the view holds.
   ViewChanges apply_update(DirectoryUpdate update);
-  /// From now on, only make_snapshot returns the entries with `is_expired` that apply_update receives.
-  void hide_expired_entries() { hides_expired_entries_ = true; }
   /// From now on, a snapshot replaces only the nodes and the blocks, and its channels are ignored.
   void ignore_snapshot_channels() { ignores_snapshot_channels_ = true; }
+  /// Returns an update of the current version without entries.
+  DirectoryUpdate make_empty_update() const;
   /// Returns the whole view, with its configurations.
   DirectoryUpdate make_snapshot() const;
   DirectoryUpdate make_snapshot_without_channels() const;
@@ -37,7 +37,10 @@ class DirectoryView {
 
   const NodeEntry* find_node(NodeId id) const;
   const ChannelEntry* find_channel(ChannelId id) const;
-  /// The id has been used, and its entry is gone or only keeps the operator's settings.
+  /// See DirectoryUpdate::unknown_ids.
+  const std::vector<ChannelIdRange>& get_unknown_ids() const { return unknown_ids_; }
+  bool is_id_unknown(ChannelId id) const;
+  /// The id has been used, and its entry is gone.
   bool is_channel_removed(ChannelId id) const;
   /// For a view that has all entries of `name`.
   bool is_incarnation_removed(const std::string& /*name*/, ChannelId id) const {
@@ -57,22 +60,19 @@ class DirectoryView {
   bool put_channel(ChannelEntry channel);
   bool erase_node(NodeId id);
   bool erase_channel(ChannelId id);
-  bool set_blocked(const AccessBlock& block, bool is_blocked);
+
+  void set_blocked(const AccessBlock& block, bool is_blocked);
 
  private:
-  void put_hidden_channel(ChannelEntry channel);
-
   ViewVersion version_;
-  std::string signature_;
   ChannelId next_channel_id_{1};
+  std::vector<ChannelIdRange> unknown_ids_;
   uint16_t cluster_version_ = min_peer_protocol_version;
   std::map<NodeId, NodeEntry> nodes_;
   std::map<ChannelId, ChannelEntry> channels_;
   std::map<std::string, std::set<ChannelId>> incarnations_;
   std::set<AccessBlock> blocks_;
   bool ignores_snapshot_channels_ = false;
-  bool hides_expired_entries_ = false;
-  std::map<ChannelId, ChannelEntry> hidden_channels_;
 };
 
 }  // namespace tracksplit

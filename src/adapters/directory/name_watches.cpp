@@ -60,7 +60,7 @@ bool NameWatches::is_name_known(const std::string& name) const {
 }
 
 bool NameWatches::is_incarnation_removed(const std::string& name, ChannelId channel) const {
-  if (const ChannelEntry* entry = view_.find_channel(channel)) return entry->is_expired;
+  if (view_.find_channel(channel) != nullptr || view_.is_id_unknown(channel)) return false;
   const auto found = names_.find(name);
   return found != names_.end() && channel != ChannelId::none &&
          channel <
@@ -154,10 +154,6 @@ bool NameWatches::merge_entries(Name& state, NameEntries answer) {
     const ChannelId id = entry.id;
     const ChannelEntry* known = view_.find_channel(id);
     if (entry.name != answer.name) throw ProtocolError("NameEntries has an entry of another name");
-    if (entry.is_expired && !needs_configs_) {
-      if (view_.erase_channel(id)) changed.push_back(id);
-      continue;
-    }
     if (known == nullptr && id < state.next_channel_id && !answer.is_current) continue;
     if (known != nullptr && known->name == entry.name) {
       // A merger keeps the configuration of a channel that has left it.

@@ -2,6 +2,8 @@
 
 // What `channel create` has set for a name. It holds until an operator ends or stops the channel.
 
+#include <set>
+
 #include "base/core/channel_settings.h"
 #include "protocol/stored/directory_entries.h"
 
@@ -9,6 +11,7 @@ namespace tracksplit {
 
 /// Empty fields are not set.
 struct OperatorSettings {
+  static constexpr size_t base_field_count = 3;
   ChannelSettings settings;
   /// See ChannelConfig::operator_kbps and operator_max_kbps.
   PerSource<uint32_t> reserved_kbps;
@@ -18,29 +21,22 @@ struct OperatorSettings {
 };
 
 /// Returns the settings for the publishers of the broadcast of `config`.
-inline OperatorSettings get_operator_settings(const ChannelConfig& config) {
-  return {config.is_created_by_operator ? config.defaults : config.operator_settings, config.operator_kbps,
-          config.operator_max_kbps};
-}
+OperatorSettings get_operator_settings(const ChannelConfig& config);
+/// Returns those that later broadcasts in the format of `channel` inherit from it.
+OperatorSettings get_lasting_settings(const ChannelEntry& channel);
 
-/// Returns the settings for the next publisher of a name, whose `latest` incarnation may be null.
-inline OperatorSettings get_operator_settings(const ChannelEntry* latest, MediaFormat format) {
-  if (latest == nullptr || !latest->config || latest->is_stopped || latest->is_ended_by_operator) return {};
-  const ChannelConfig& config = *latest->config;
-  OperatorSettings result = get_operator_settings(config);
-  if (latest->is_broadcast_running()) return result;
-  // Entries of earlier formats have no operator_settings, and no mark of `channel end`, so only their delay
-  // stays.
-  result.settings =
-      apply_defaults(config.operator_settings, {.playout_delay = result.settings.playout_delay});
-  // Video without a private stage is an exemption for one broadcast, which a publisher must not prolong.
-  const bool is_exemption =
-      latest->is_privacy_exemption ||
-      (format == MediaFormat::h264_aac && std::ranges::none_of(config.tracks, [](const TrackConfig& track) {
-         return track.source == Source::video && track.stage.privacy;
-       }));
-  if (is_exemption || format != config.request.format) result.settings.pipeline.clear();
-  return result;
+/// Returns the block that keeps the lasting settings of `channel`, which must have a configuration.
+AccessBlock make_settings_block(const ChannelEntry& channel);
+/// Returns the settings of `block` for a broadcast in `format`.
+OperatorSettings read_settings_block(const AccessBlock& block, MediaFormat format);
+
+/// Returns the settings for the next publisher of `name`, whose `latest` incarnation may be null.
+OperatorSettings get_operator_settings(const std::set<AccessBlock>& blocks, const std::string& name,
+                                       const ChannelEntry* latest, MediaFormat format);
+/// `view` is a Directory or a DirectoryView.
+template <class View>
+OperatorSettings get_operator_settings(const View& view, const std::string& name, MediaFormat format) {
+  return get_operator_settings(view.get_blocks(), name, view.find_channel_by_name(name), format);
 }
 
 }  // namespace tracksplit

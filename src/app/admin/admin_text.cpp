@@ -196,8 +196,9 @@ std::string format_channels(const json& body) {
                                                         {"RETIRING", "retiring"},
                                                         {"CONDITION", "condition"},
                                                         {"VIEWERS", "viewer_count"}});
-  for (const auto& [label, key] :
-       {std::pair("Stopped channels", "stopped_channels"), {"Revoked tokens and keys", "revoked_ids"}}) {
+  for (const auto& [label, key] : {std::pair("Stopped channels", "stopped_channels"),
+                                   {"Revoked tokens and keys", "revoked_ids"},
+                                   {"Channels with lasting settings", "created_channels"}}) {
     if (!body.value(key, json()).empty()) text += fmt::format("\n{}: {}\n", label, format_field(body, key));
   }
   return text + format_next_page(body);

@@ -117,7 +117,7 @@ void ClusterClient::list_nodes(const Handler& on_result) {
 void ClusterClient::list_channels(const std::string& names, const Handler& on_result) {
   query_leader(names, on_result, [on_result](json status) {
     json body{{"channels", json::array()}};
-    for (const char* key : {"channels", "stopped_channels", "revoked_ids"}) {
+    for (const char* key : {"channels", "stopped_channels", "revoked_ids", "created_channels"}) {
       if (status.contains(key)) body[key] = std::move(status[key]);
     }
     on_result({.body = std::move(body)});

@@ -2,6 +2,7 @@
 
 #include <absl/strings/strip.h>
 
+#include "adapters/directory/routes.h"
 #include "adapters/etcd/etcd_member.h"
 #include "adapters/etcd/etcd_store.h"
 #include "app/admin/admin_server.h"
@@ -10,6 +11,7 @@
 #include "app/cli/commands.h"
 #include "app/cli/node_runner.h"
 #include "app/cli/node_security.h"
+#include "base/core/hash.h"
 #include "base/net/event_loop.h"
 #include "base/security/credentials.h"
 #include "roles/coordinator/coordinator.h"
@@ -60,15 +62,23 @@ std::vector<EtcdEndpoint> parse_etcd_endpoints(const CoordinatorFlags& flags) {
 }
 
 /// Of all nodes, only coordinators have the admin key, and it outlasts their disks and certificates.
-std::optional<std::string> load_view_key(const std::optional<TlsFiles>& node_files) {
+std::optional<std::string> load_signing_key(const std::optional<TlsFiles>& node_files) {
   if (!node_files) return "";
   try {
     return Credentials(node_files->certificate.parent_path()).load_token_key("admin").secret;
   } catch (const std::exception& error) {
-    spdlog::warn("the directory is not signed, so a restore cannot verify it: cause={:?}",
+    spdlog::warn("the mergers' copies are not signed, so a restore cannot verify them: cause={:?}",
                  std::string_view(error.what()));
     return std::nullopt;
   }
+}
+
+/// The coordinators' addresses are fixed, outlast their disks, and belong to one cluster.
+uint64_t compute_cluster_id(std::vector<std::string> addresses) {
+  std::ranges::sort(addresses);
+  uint64_t id = 0;
+  for (const std::string& address : addresses) id = combine_keys(id, hash_text(address));
+  return id | 1;
 }
 
 /// The credentials of version 0.1.0 have only the node's certificate.
@@ -116,7 +126,8 @@ void run_coordinator(const CoordinatorFlags& flags) {
                            .get_store_status = [&member] { return member ? member->get_status() : "null"; },
                            .admin_address = get_advertised_admin_address(flags),
                            .monitor = monitor,
-                           .load_view_key = std::bind_front(load_view_key, runner.get_tls_files())});
+                           .load_signing_key = std::bind_front(load_signing_key, runner.get_tls_files()),
+                           .cluster_id = compute_cluster_id(flags.node.coordinators)});
   EtcdMemberOptions member_options = flags.etcd;
   member_options.node = runner.get_node_options();
   member_options.directory = runner.get_data_directory();

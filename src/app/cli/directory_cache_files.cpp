@@ -9,6 +9,7 @@ namespace {
 
 constexpr const char* cache_file_name = "directory_cache";
 constexpr const char* backup_file_name = "directory_cache_backup";
+constexpr const char* copies_file_name = "metadata_copies";
 
 }  // namespace
 
@@ -51,10 +52,18 @@ void DirectoryCacheFiles::store_cache(const Bytes& cache) {
   update_backup(cache);
 }
 
+Bytes DirectoryCacheFiles::load_copies() const {
+  return Bytes::copy_from(directory_.read_file(copies_file_name).value_or(""));
+}
+
+void DirectoryCacheFiles::store_copies(const Bytes& content, bool is_replacement) {
+  if (!copies_writer_) copies_writer_.emplace(directory_, copies_file_name);
+  is_replacement ? copies_writer_->set_content(std::string(content.as_text()))
+                 : copies_writer_->append_content(content.as_text());
+}
+
 void DirectoryCacheFiles::update_backup(const Bytes& cache) {
-  DirectoryCache decoded = decode_directory_cache(cache);
-  decoded.stored_view = {};
-  const std::string backup(encode_directory_cache(decoded).as_text());
+  const std::string backup(encode_directory_cache(decode_directory_cache(cache)).as_text());
   if (std::exchange(backup_, backup) != backup) backup_writer_.set_content(backup);
 }
 

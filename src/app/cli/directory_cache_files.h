@@ -4,8 +4,8 @@
 
 namespace tracksplit {
 
-/// Keeps a node's encoded DirectoryCache in its data directory. A second file repeats all of it but the
-/// stored view, because a node that forgot its cluster id would let another cluster reuse or delete its logs.
+/// Keeps a node's encoded DirectoryCache in its data directory, twice, because a node that forgot its cluster
+/// id could join another cluster. On a merger, it also keeps the file of the CopyStore.
 class DirectoryCacheFiles {
  public:
   /// With `must_sync_first_cache`, the first cache of a new data directory is durable when store_cache
@@ -16,6 +16,8 @@ class DirectoryCacheFiles {
   /// ones exist.
   Bytes load_cache();
   void store_cache(const Bytes& cache);
+  Bytes load_copies() const;
+  void store_copies(const Bytes& content, bool is_replacement);
 
  private:
   void update_backup(const Bytes& cache);
@@ -25,6 +27,7 @@ class DirectoryCacheFiles {
   std::string backup_;
   BackgroundFileWriter cache_writer_;
   BackgroundFileWriter backup_writer_;
+  std::optional<BackgroundFileWriter> copies_writer_;
 };
 
 }  // namespace tracksplit

@@ -200,6 +200,8 @@ DirectoryClient& NodeRunner::get_directory() {
           .coordinator_addresses = impl_->flags.coordinators,
           .cache = impl_->cache_files.load_cache(),
           .store_cache = [this](const Bytes& cache) { impl_->cache_files.store_cache(cache); },
+          .copies = impl_->cache_files.load_copies(),
+          .store_copies = std::bind_front(&DirectoryCacheFiles::store_copies, &impl_->cache_files),
           .on_drain_request = [this] { impl_->start_drain(); },
           .on_lost =
               [this] {

@@ -99,22 +99,10 @@ struct RegisterNode {
   NodeEntry node;
   /// The latest version that the node has seen, in this or an earlier process.
   ViewVersion version;
-  /// The node holds the whole directory of `version`.
-  bool has_view = false;
-  /// Its view came from a coordinator, and so has every configuration that the node needs.
-  bool has_configs = false;
   /// On the node's own clock. It distinguishes a restart from a reconnect.
   Duration start_time{};
   /// Mergers only.
   CopyInventory copies;
-  /// Mergers: the version number of the directory that an earlier process has stored, or zero.
-  uint64_t stored_view_number = 0;
-  /// Mergers: the highest id among their replicas.
-  ChannelId highest_channel_id = ChannelId::none;
-  /// The mergers in the node's view that are not lost; zero if unknown.
-  uint32_t merger_count = 0;
-  /// Mergers: the branch of the newer of the view and the stored view; zero if unknown. See ViewHistory.
-  uint64_t branch_id = 0;
   /// What the node has already, and the coordinator therefore omits.
   ViewDigest digest;
   /// Mergers only.
@@ -144,15 +132,13 @@ struct RedirectNode {
   std::string rejection;
   /// The node was declared lost, and must stop.
   bool is_lost = false;
-  /// A node of this cluster, which never had a channel, must forget it and register as a new node.
-  uint64_t superseded_cluster_id = 0;
 };
 
 struct DirectoryUpdate {
   static constexpr MessageType type = 202;
   static constexpr size_t base_field_count = 9;
   ViewVersion version;
-  /// Every lower id that is not in the directory has been removed.
+  /// Every lower id that is in neither the directory nor `unknown_ids` has been removed.
   ChannelId next_channel_id{1};
   /// Replaces the whole view. Otherwise it applies to the view of the previous update on this link.
   bool is_snapshot = false;
@@ -162,9 +148,6 @@ struct DirectoryUpdate {
   std::vector<ChannelId> removed_channels;
   std::vector<AccessBlock> blocks;
   std::vector<AccessBlock> removed_blocks;
-  /// Of the whole directory of `version`, without configurations. Only coordinators can check it. May be
-  /// empty.
-  std::string signature;
   /// The peer protocol version that every node speaks. It never decreases.
   uint16_t cluster_version = 0;
   /// The ids below `next_channel_id` that a rolled-back store may have issued. Their absence proves nothing.
@@ -178,7 +161,6 @@ struct EncodedDirectoryUpdate {
 };
 
 /// Precedes a DirectoryUpdate, for each of its channels: to ingests, and to the mergers that hold a replica.
-/// That of an expired entry goes to all mergers.
 struct ChannelConfigNotice {
   static constexpr MessageType type = 203;
   ChannelId channel = ChannelId::none;

@@ -15,6 +15,8 @@ namespace tracksplit {
 inline constexpr size_t replication_factor = 3;
 /// A broadcast ends when it has had no publisher for this long.
 inline constexpr Duration publisher_timeout = 60s;
+/// Ids are exact as JSON numbers.
+inline constexpr ChannelId max_channel_id{uint64_t{1} << 53};
 /// The step of ChannelEntry::timeline_limit. A channel can advance this far without a coordinator.
 inline constexpr Duration timeline_reservation = std::chrono::days(30);
 
@@ -200,7 +202,7 @@ struct ChannelEntry {
   RetiredField<ChannelId> unconfirmed_predecessor{};
   /// No merger has the log any more, and no takeover will replace it.
   bool is_log_lost = false;
-  /// The retention has passed, and the entry only keeps the operator's settings. Mergers and edges omit it.
+  /// Only in formats 1 to 4: the entry has no log, and only keeps the settings of `channel create`.
   bool is_expired = false;
   /// Its pipeline hides less of the picture than security.publish_pipeline, so no later broadcast inherits
   /// it.
@@ -250,19 +252,11 @@ enum class BlockKind : uint8_t {
   credential,
   /// The id of a merger that was declared lost. It outlasts the merger's entry.
   lost_merger,
-  /// The id of a cluster that coordinators without disks had formed before they restored this one.
-  superseded_cluster,
-  /// A stop, revocation or allow that was confirmed while most mergers were away, until they return.
-  unverified_edit,
-  /// The id of an election after which such edits were made. A view that has it includes them.
-  edit_epoch,
-  /// The last version of a branch that the directory includes; see ViewHistory.
-  branch_end,
-  /// What `channel create` has set for a name; see operator_settings.h.
-  settings,
+  /// What `channel create` has set for a name; see operator_settings.h. Formats 1 to 4 have used 3 to 6.
+  settings = 7,
 };
 
-/// A channel that an operator has stopped, or the id of a token or key that an operator has revoked.
+/// A decision that every node enforces, such as the stop of a channel or the revocation of a token.
 struct AccessBlock {
   static constexpr size_t base_field_count = 2;
   BlockKind kind = BlockKind::channel;

@@ -7,7 +7,7 @@
 #include "base/core/check.h"
 #include "base/core/payload_copies.h"
 #include "roles/coordinator/admission/merger_bandwidth.h"
-#include "roles/coordinator/metadata/unverified_edits.h"
+#include "roles/coordinator/metadata/block_records.h"
 #include "roles/coordinator/placement/entry_edges.h"
 
 namespace tracksplit {
@@ -24,10 +24,11 @@ constexpr int64_t nominal_kbps = 333'000;
 constexpr int64_t max_delay_cache_size = 64 * 1024 * 1024;
 /// The log outlives the retention time by up to one checkpoint interval and one segment.
 constexpr Duration truncation_lag = 10s;
-/// Far more channels than can start before a merger stores its view, or in one second.
-constexpr uint64_t skipped_id_count = 1'000'000;
-/// Keeps ids below 2^53, so that they are exact as JSON numbers, even if a clock is wrong.
+/// Keeps ids below max_channel_id, even if a clock is wrong.
 constexpr Duration max_unix_time = 8'000'000'000s;
+/// As many ids as there are microseconds in a second, so the clock soon passes them again.
+constexpr uint64_t max_random_id_step = uint64_t{1} << 20;
+constexpr size_t max_unknown_range_count = 16;
 
 template <class Key>
 void add_count(std::map<Key, int64_t>& counts, Key key, int64_t amount) {
@@ -90,6 +91,7 @@ ClusterState::ClusterState(ClusterPolicy policy, DirectoryUpdate committed_snaps
       intents_(std::move(intents)),
       next_channel_id_(committed_snapshot.next_channel_id),
       taken_next_channel_id_(next_channel_id_),
+      unknown_ids_(committed_snapshot.unknown_ids),
       cluster_version_(std::max(committed_snapshot.cluster_version, min_peer_protocol_version)) {
   for (const NodeEntry& node : committed_snapshot.nodes) put_node(node);
   for (ChannelEntry& channel : committed_snapshot.channels) store_channel(std::move(channel));
@@ -230,25 +232,63 @@ void ClusterState::remove_channel(ChannelId id) {
   changed_channels_.insert(id);
 }
 
+void ClusterState::forget_channel(ChannelId id) {
+  remove_channel(id);
+  forgotten_channels_.insert(id);
+  unknown_ids_.clear();
+  add_unknown_ids({ChannelId{1}, std::max(first_channel_id_, ChannelId{to_integer(id) + 1})});
+}
+
+void ClusterState::adopt_channel(ChannelEntry channel) {
+  const ChannelEntry* previous = view_.find_channel(channel.id);
+  // Nodes ignore an entry whose revision does not exceed the one that they have.
+  if (previous != nullptr && previous->revision >= channel.revision) return put_channel(std::move(channel));
+  if (previous != nullptr) update_usage(*previous, -1);
+  store_channel(std::move(channel));
+}
+
 void ClusterState::set_blocked(const AccessBlock& block, bool is_blocked) {
-  edited_blocks_.insert(block);
-  if (view_.set_blocked(block, is_blocked)) changed_blocks_.insert(block);
+  intents_.write_value(make_block_key(block), is_blocked ? std::optional(block.value) : std::nullopt,
+                       get_unix_time());
+  view_.set_blocked(block, is_blocked);
+}
+
+void ClusterState::adopt_record(const IntentRecord& record) {
+  if (!intents_.merge_record(record)) return;
+  if (const std::optional<AccessBlock> block = parse_block(record))
+    view_.set_blocked(*block, record.value.has_value());
+}
+
+void ClusterState::skip_channel_ids(uint64_t random) {
+  const uint64_t time = std::min(get_unix_time(), max_unix_time) / 1us;
+  const uint64_t next_id = to_integer(next_channel_id_);
+  // A clock that was set back would repeat the ids of an earlier restore of the same backup.
+  reserve_channel_id(ChannelId{time > next_id ? time : next_id + random % max_random_id_step});
+  min_revision = time;
 }
 
 void ClusterState::reserve_channel_id(ChannelId id) {
-  next_channel_id_ = std::max(next_channel_id_, ChannelId{to_integer(id) + 1});
+  if (id < next_channel_id_ || id >= max_channel_id) return;
+  add_unknown_ids({next_channel_id_, ChannelId{to_integer(id) + 1}});
+  // Until the tenure has issued an id, all lower ones are of other tenures.
+  if (first_channel_id_ == next_channel_id_) first_channel_id_ = unknown_ids_.back().end;
+  next_channel_id_ = unknown_ids_.back().end;
 }
 
-void ClusterState::skip_channel_ids(Duration unix_time) {
-  const uint64_t next_id = to_integer(next_channel_id_);
-  const uint64_t second_count = std::clamp<int64_t>(unix_time / 1s, 0, max_unix_time / 1s);
-  // has_had_channels needs the remainder.
-  next_channel_id_ = ChannelId{
-      std::max(next_id + skipped_id_count, second_count * skipped_id_count + next_id % skipped_id_count)};
+void ClusterState::add_unknown_ids(ChannelIdRange range) {
+  unknown_ids_time_ = now_;
+  if (!unknown_ids_.empty() && unknown_ids_.back().end == range.first) {
+    unknown_ids_.back().end = range.end;
+    return;
+  }
+  unknown_ids_.push_back(range);
+  if (unknown_ids_.size() <= max_unknown_range_count) return;
+  unknown_ids_[1].first = unknown_ids_[0].first;
+  unknown_ids_.erase(unknown_ids_.begin());
 }
 
-bool ClusterState::has_had_channels() const {
-  return to_integer(next_channel_id_) % skipped_id_count != 1 || !view_.get_channels().empty();
+void ClusterState::expire_unknown_ids() {
+  if (now_ - unknown_ids_time_ >= policy_.lost_timeout) unknown_ids_.clear();
 }
 
 void ClusterState::raise_cluster_version(uint16_t own_version) {
@@ -261,42 +301,17 @@ void ClusterState::raise_cluster_version(uint16_t own_version) {
   record_event(fmt::format("every node is upgraded: cluster_version={}", version));
 }
 
-void ClusterState::restore_snapshot(const DirectoryUpdate& snapshot, bool keeps_all_blocks) {
-  const std::set<AccessBlock> restored_blocks(snapshot.blocks.begin(), snapshot.blocks.end());
-  edited_blocks_.merge(list_missing_edits(view_.get_blocks(), restored_blocks));
-  const auto restore_block = [&](const AccessBlock& block) {
-    if (!edited_blocks_.contains(block) && view_.set_blocked(block, restored_blocks.contains(block)))
-      changed_blocks_.insert(block);
-  };
-  for (const AccessBlock& block : std::set(view_.get_blocks())) {
-    const bool can_be_allowed = block.kind == BlockKind::channel || block.kind == BlockKind::credential;
-    if (can_be_allowed && !keeps_all_blocks) restore_block(block);
+CommitChanges ClusterState::take_changes(ViewVersion version, size_t max_entry_count, size_t max_size) {
+  CommitChanges changes{{.version = version,
+                         .cluster_version = taken_cluster_version_ = cluster_version_,
+                         .unknown_ids = taken_unknown_ids_ = unknown_ids_}};
+  DirectoryUpdate& update = changes.directory;
+  changes.intents = intents_.take_writes(changes.intent_writes, version.number);
+  for (const IntentRecord& record : changes.intents.records) {
+    if (std::optional<AccessBlock> block = parse_block(record))
+      (record.value ? update.blocks : update.removed_blocks).push_back(std::move(*block));
   }
-  std::ranges::for_each(restored_blocks, restore_block);
-  // The configuration of an expired entry is final, and the view of an edge lacks it.
-  std::vector<ChannelEntry> channels = snapshot.channels;
-  for (ChannelEntry& channel : channels) {
-    const ChannelEntry* stored = view_.find_channel(channel.id);
-    if (!channel.config && stored != nullptr && stored->is_expired && stored->name == channel.name)
-      channel.config = stored->config;
-  }
-  while (!view_.get_channels().empty()) remove_channel(view_.get_channels().begin()->first);
-  while (!view_.get_nodes().empty()) remove_node(view_.get_nodes().begin()->first);
-  for (NodeEntry node : snapshot.nodes) {
-    if (view_.get_blocks().contains(make_lost_merger_block(node.id))) node.state = NodeState::lost;
-    put_node(node);
-  }
-  for (ChannelEntry& channel : channels) put_channel(std::move(channel));
-  next_channel_id_ = std::max(next_channel_id_, snapshot.next_channel_id);
-}
-
-DirectoryUpdate ClusterState::take_changes(size_t max_entry_count, size_t max_size) {
-  DirectoryUpdate update{.cluster_version = taken_cluster_version_ = cluster_version_};
   size_t entry_count = 0;
-  for (; entry_count < max_entry_count && !changed_blocks_.empty(); ++entry_count) {
-    const AccessBlock block = changed_blocks_.extract(changed_blocks_.begin()).value();
-    (view_.get_blocks().contains(block) ? update.blocks : update.removed_blocks).push_back(block);
-  }
   // Nodes precede channels, so that a committed channel never names a merger that is not committed.
   for (; entry_count < max_entry_count && !changed_nodes_.empty(); ++entry_count) {
     const NodeId id = changed_nodes_.extract(changed_nodes_.begin()).value();
@@ -309,13 +324,14 @@ DirectoryUpdate ClusterState::take_changes(size_t max_entry_count, size_t max_si
     size += channel != nullptr ? encode_to_bytes(*channel).size() : 0;
     if (size > max_size && !update.channels.empty()) break;
     changed_channels_.erase(id);
+    if (forgotten_channels_.erase(id) != 0) changes.forgotten_channels.insert(id);
     channel != nullptr ? update.channels.push_back(*channel) : update.removed_channels.push_back(id);
   }
   // Nodes take an id below next_channel_id that has no entry for a removed channel. next_channel_id must
   // therefore not exceed the id of a new channel that a later delta will add.
   const ChannelId first_pending = changed_channels_.empty() ? next_channel_id_ : *changed_channels_.begin();
   update.next_channel_id = taken_next_channel_id_ = std::max(taken_next_channel_id_, first_pending);
-  return update;
+  return changes;
 }
 
 void ClusterState::record_event(ClusterEvent event) const {
@@ -346,14 +362,15 @@ void ClusterState::put_channel(ChannelEntry channel) {
     if (channel == *previous) return;
     update_usage(*previous, -1);
     if (previous->config && channel.config && channel.config != previous->config)
-      channel.config->revision = previous->config->revision + 1;
+      channel.config->revision = std::max(channel.config->revision, previous->config->revision + 1);
   }
   if (!is_newer_copy) channel.revision = std::max(channel.revision + 1, min_revision);
   store_channel(std::move(channel));
 }
 
 void ClusterState::store_channel(ChannelEntry channel) {
-  // take_changes can commit an entry before the counter that has issued the id of its generation.
+  // An adopted entry may have higher ids, and take_changes can commit a generation before the counter.
+  reserve_channel_id(channel.id);
   if (!channel.generations.empty()) reserve_channel_id(channel.generations.back().id);
   update_usage(channel, 1);
   channel_statuses_.try_emplace(channel.id, ChannelStatus{.state_time = now_, .placement_time = now_});
@@ -362,7 +379,6 @@ void ClusterState::store_channel(ChannelEntry channel) {
 }
 
 void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
-  if (channel.is_expired) return;
   const bool is_running = channel.state == ChannelState::starting || channel.state == ChannelState::live;
   ReplicaDemand demand = channel.config ? compute_replica_demand(*channel.config) : ReplicaDemand{};
   if (!is_running) demand.kbps = demand.weight = 0;

@@ -109,6 +109,17 @@ ClusterEvent make_channel_event(const char* type, const ChannelEntry& channel, s
                                 std::string_view reason = "");
 ClusterEvent make_node_event(const char* type, const NodeEntry& node, std::string_view predicate);
 
+/// What one commit changes.
+struct CommitChanges {
+  /// Its blocks follow from `intents`.
+  DirectoryUpdate directory;
+  IntentChanges intents;
+  /// Those of DirectoryUpdate::removed_channels whose logs must stay; see ClusterState::forget_channel.
+  std::set<ChannelId> forgotten_channels;
+  /// Of `intents`.
+  std::vector<StoreWrite> intent_writes;
+};
+
 /// The directory as the active coordinator intends it, including changes that are not committed yet, and the
 /// reservations that follow from it. Every change goes through here, so the two cannot diverge.
 class ClusterState {
@@ -119,6 +130,9 @@ class ClusterState {
   /// advance while the coordinator cannot commit, so its own outage causes no timeout of a node or a channel.
   Instant now() const { return now_; }
   void advance_time(Duration duration) { now_ += duration; }
+
+  /// For ids and timestamps. It may step in either direction.
+  Duration get_unix_time() const { return unix_clock ? std::max(unix_clock(), 0us) : 0us; }
 
   const ClusterPolicy& get_policy() const { return policy_; }
   /// Applies to the broadcasts that start from now on.
@@ -183,33 +197,36 @@ class ClusterState {
   /// Also increases the placement version.
   void set_placement(ChannelId id, std::vector<NodeId> replicas, std::vector<NodeId> retiring);
   void remove_channel(ChannelId id);
+  /// Removes the entry of a channel that may live on elsewhere. Its logs stay, and its id becomes unknown.
+  void forget_channel(ChannelId id);
+  /// Stores an entry from a merger's copy with the revision that it has.
+  void adopt_channel(ChannelEntry channel);
+  /// Writes a new record, even if `block` is in that state already.
   void set_blocked(const AccessBlock& block, bool is_blocked);
-  /// `block` was added or removed since the election.
-  bool is_block_edited(const AccessBlock& block) const { return edited_blocks_.contains(block); }
+  /// Adopts a trusted copy if it is newer than the record of its key.
+  void adopt_record(const IntentRecord& record);
 
+  /// Call it at the election. The store may be a backup, so the ids continue above those that it may lack.
+  void skip_channel_ids(uint64_t random);
   /// Makes every later channel id exceed `id`.
   void reserve_channel_id(ChannelId id);
-  /// Skips the ids of the channels that may have started after the store's backup and every stored view.
-  /// `unix_time` also puts the next id above those of an earlier restore of the same backup.
-  void skip_channel_ids(Duration unix_time);
-  bool has_had_channels() const;
+  bool is_issued_in_tenure(ChannelId id) const { return id >= first_channel_id_; }
+  /// Lets ingests and edges take the unknown ids for removed, once their mergers have had the lost timeout.
+  void expire_unknown_ids();
 
   uint16_t get_cluster_version() const { return cluster_version_; }
   /// Raises it to the lowest protocol version among `own_version` and the nodes that are not lost.
   void raise_cluster_version(uint16_t own_version = peer_protocol_version);
 
-  /// Replaces the directory by `snapshot`, as uncommitted changes. The blocks that were added or removed
-  /// since the election, or by unverified edits that `snapshot` lacks, stay so. With `keeps_all_blocks`, no
-  /// other block is removed either.
-  void restore_snapshot(const DirectoryUpdate& snapshot, bool keeps_all_blocks);
-
   bool has_changes() const {
-    return !changed_nodes_.empty() || !changed_channels_.empty() || !changed_blocks_.empty() ||
-           next_channel_id_ != taken_next_channel_id_ || cluster_version_ != taken_cluster_version_;
+    return !changed_nodes_.empty() || !changed_channels_.empty() || intents_.has_changes() ||
+           next_channel_id_ != taken_next_channel_id_ || cluster_version_ != taken_cluster_version_ ||
+           unknown_ids_ != taken_unknown_ids_;
   }
-  /// Returns a delta, without a version, of at most `max_entry_count` changed entries. Its channels take at
-  /// most `max_size` bytes, unless there is only one. Any prefix of these deltas gives a valid directory.
-  DirectoryUpdate take_changes(size_t max_entry_count, size_t max_size);
+  /// Returns a delta of `version` with at most `max_entry_count` changed nodes and channels. Its channels
+  /// take at most `max_size` bytes, unless there is only one. Any prefix of these deltas gives a valid
+  /// directory.
+  CommitChanges take_changes(ViewVersion version, size_t max_entry_count, size_t max_size);
 
   /// Logs `event`, and passes it to `on_event`.
   void record_event(ClusterEvent event) const;
@@ -217,6 +234,7 @@ class ClusterState {
     record_event(ClusterEvent{.type = event_types::cluster_notice, .text = std::move(text)});
   }
   std::function<void(ClusterEvent)> on_event;
+  std::function<Duration()> unix_clock;
 
   /// After an election, a node that was up has neither registered nor used up its grace period.
   bool is_awaiting_nodes = false;
@@ -227,6 +245,7 @@ class ClusterState {
  private:
   /// The reservations of an earlier entry must have been released.
   void store_channel(ChannelEntry channel);
+  void add_unknown_ids(ChannelIdRange range);
   /// Returns how many channels of the cluster's mean demand `node` carries unless it is throttled.
   int64_t count_nominal_channels(const NodeEntry& node) const;
   /// Adds (`sign` 1) or releases (`sign` -1) the reservations of `channel`.
@@ -240,6 +259,10 @@ class ClusterState {
   IntentStore intents_;
   ChannelId next_channel_id_;
   ChannelId taken_next_channel_id_;
+  ChannelId first_channel_id_ = next_channel_id_;
+  std::vector<ChannelIdRange> unknown_ids_;
+  std::vector<ChannelIdRange> taken_unknown_ids_ = unknown_ids_;
+  Instant unknown_ids_time_;
   uint16_t cluster_version_;
   uint16_t taken_cluster_version_ = cluster_version_;
   std::set<NodeId> changed_nodes_;
@@ -247,9 +270,7 @@ class ClusterState {
   /// Empty from a change of a node until the next use.
   mutable std::optional<ZoneLayout> layout_;
   std::set<ChannelId> changed_channels_;
-  std::set<AccessBlock> changed_blocks_;
-  /// The arguments of set_blocked since the election, and the edits that a restore has kept.
-  std::set<AccessBlock> edited_blocks_;
+  std::set<ChannelId> forgotten_channels_;
   std::map<NodeId, NodeStatus> node_statuses_;
   std::map<ChannelId, ChannelStatus> channel_statuses_;
   PerSource<PoolUsage> pools_;

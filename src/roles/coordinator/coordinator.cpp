@@ -6,7 +6,6 @@
 #include "adapters/status/status_document.h"
 #include "roles/coordinator/active_coordinator.h"
 #include "roles/coordinator/metadata/leader_election.h"
-#include "roles/coordinator/metadata/stored_directory.h"
 #include "roles/coordinator/monitoring/cluster_status.h"
 #include "roles/coordinator/pipelines/pipeline_validation.h"
 
@@ -92,9 +91,7 @@ class Coordinator::Impl {
  private:
   void activate_coordinator(const std::vector<StoreWrite>& entries) {
     ++counters_.election_count;
-    active_.emplace(runtime_, links_, options_.policy, counters_, decode_store_entries(entries),
-                    options_.monitor, entries, ViewSigner(options_.load_view_key()),
-                    counters_.election_count == 1 && !election_.has_observed_leader());
+    active_.emplace(runtime_, links_, options_, counters_, entries);
     active_->get_state().record_event(
         ClusterEvent{.type = event_types::coordinator_elected,
                      .node = options_.node.name,

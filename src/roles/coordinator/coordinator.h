@@ -20,8 +20,11 @@ struct CoordinatorOptions {
   /// The advertised "host:port" of the admin API, or empty.
   std::string admin_address;
   MonitorOptions monitor;
-  /// Called at each election; see ViewSigner. The default key is public, for nodes that trust each other.
-  std::function<std::optional<std::string>()> load_view_key = [] { return ""; };
+  /// Called at each election; see RecordSigner. The default key is public, for nodes that trust each other.
+  std::function<std::optional<std::string>()> load_signing_key = [] { return ""; };
+  /// For an empty store. It must not be zero, and must be the same after the coordinators have lost their
+  /// disks.
+  uint64_t cluster_id = 1;
 };
 
 /// One of the coordinators. The one that holds the store's leader record admits channels, places replicas and

@@ -182,6 +182,13 @@ void ResourceService::handle_report(const ChannelReport& report) {
   exports_.update_exports(state_.get_view().find_channel(report.channel));
 }
 
+void ResourceService::handle_adopted_records(const std::vector<IntentRecord>& records) {
+  const auto is_pipeline = [](const IntentRecord& record) {
+    return record.key.starts_with(pipeline_key_prefix);
+  };
+  if (std::ranges::any_of(records, is_pipeline)) pipelines_.load_pipelines();
+}
+
 void ResourceService::check_timeouts() {
   trials_.check_timeouts();
   shows_->check_timeouts();

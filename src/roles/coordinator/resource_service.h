@@ -27,6 +27,8 @@ class ResourceService {
   bool handle_channel_command(const AdminRequest& request, const ReplyHandler& on_reply);
   void handle_report(const ChannelReport& report);
   void handle_stage_reply(NodeId node, const CheckStageReply& reply) { trials_.handle_reply(node, reply); }
+  /// The state has adopted `records` from a merger's copies.
+  void handle_adopted_records(const std::vector<IntentRecord>& records);
   void check_timeouts();
   ExportService& get_exports() { return exports_; }
 

@@ -62,8 +62,7 @@ void ChannelResolver::resolve_name() {
 // A session resumes its own incarnation or none: another one could output its resent units a second time.
 void ChannelResolver::resolve_resumed_incarnation() {
   const ChannelId channel = request_.session.resumed_incarnation;
-  if (const ChannelEntry* entry = context_.directory.find_channel(channel);
-      entry != nullptr && !entry->is_expired) {
+  if (const ChannelEntry* entry = context_.directory.find_channel(channel)) {
     if (entry->name == request_.channel.name) return handlers_.on_result(channel);
     handlers_.on_result(Error{
         .code = ErrorCode::invalid_request,

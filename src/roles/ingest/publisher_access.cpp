@@ -114,7 +114,7 @@ OperatorSettings PublisherAccess::find_operator_settings(const PublishRequest& r
   const ChannelEntry* resumed = directory_.find_channel(request.session.resumed_incarnation);
   if (resumed != nullptr && resumed->name == request.channel.name && resumed->config)
     return get_operator_settings(*resumed->config);
-  return get_operator_settings(directory_.find_channel_by_name(request.channel.name), request.channel.format);
+  return get_operator_settings(directory_, request.channel.name, request.channel.format);
 }
 
 std::optional<Error> PublisherAccess::restrict_request(ChannelRequest& request,

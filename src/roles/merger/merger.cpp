@@ -18,6 +18,8 @@ namespace tracksplit {
 namespace {
 
 constexpr Duration tick_interval = default_timing.get_min_jitter();
+/// The other mergers of a channel may be the only ones with its entry, and get this long to return.
+constexpr Duration unlisted_replica_timeout = 10min;
 
 }  // namespace
 
@@ -74,7 +76,7 @@ class Merger::Impl {
                      .on_channel_change = [this](ChannelId channel) { follow_directory(channel); },
                      .get_load = [this] { return measure_load(); },
                      .measure_activity = [this] { return measure_activity(); },
-                     .get_highest_channel_id = [this] { return get_highest_channel_id(); }});
+                     .list_replica_ids = [this] { return list_replica_ids(); }});
   }
 
   void start_drain(std::function<void()> on_drained) {
@@ -168,8 +170,28 @@ class Merger::Impl {
            (!self->machine.empty() && peer->machine == self->machine ? 1 : 0);
   }
 
-  ChannelId get_highest_channel_id() const {
-    return channels_.get_slots().empty() ? ChannelId::none : channels_.get_slots().rbegin()->first;
+  std::vector<ChannelId> list_replica_ids() const {
+    std::vector<ChannelId> ids;
+    ids.reserve(channels_.get_slots().size());
+    for (const auto& [id, slot] : channels_.get_slots()) ids.push_back(id);
+    return ids;
+  }
+
+  /// A directory that lacks a channel may be outdated, so its log lasts for its retention and more.
+  void expire_unlisted_replicas() {
+    std::map<ChannelId, Instant> previous_times = std::exchange(unlisted_times_, {});
+    if (!directory_.is_coordinator_reachable()) return;
+    const Instant now = runtime_.get_observed_time();
+    for (const ChannelId id : list_replica_ids()) {
+      if (directory_.find_channel(id) != nullptr) continue;
+      const Instant time = unlisted_times_[id] = previous_times.try_emplace(id, now).first->second;
+      const Duration retention =
+          channels_.find_slot(id)->channel.get_replica().get_log().get_config().retention;
+      if (now - time < retention + unlisted_replica_timeout) continue;
+      spdlog::warn("deleting the log of incarnation={}, which no coordinator knows", to_integer(id));
+      batch_.handle_messages();
+      channels_.remove_channel(id);
+    }
   }
 
   /// Coordinators whose disks were rolled back can reuse an id while all mergers that know it are down.
@@ -222,12 +244,6 @@ class Merger::Impl {
     video_pool_.handle_directory_change();
     audio_pool_.handle_directory_change();
     peers_.update_address(node);
-    // Stored replicas of channels that were removed while this node was down get no event of their own.
-    if (node != directory_.get_self_id()) return;
-    std::vector<ChannelId> ids;
-    ids.reserve(channels_.get_slots().size());
-    for (const auto& [id, slot] : channels_.get_slots()) ids.push_back(id);
-    for (const ChannelId id : ids) follow_directory(id);
   }
 
   ProcessorPool* find_pool(const Link& link) {
@@ -472,6 +488,9 @@ class Merger::Impl {
   std::function<void()> on_drained_;
   std::optional<DrainPolicy> drain_policy_;
   Reachability reachability_{runtime_, links_, directory_};
+  /// Since when the directory has lacked each replica.
+  std::map<ChannelId, Instant> unlisted_times_;
+  PeriodicTimer unlisted_timer_{runtime_, 10s, [this] { expire_unlisted_replicas(); }};
   PeriodicTimer tick_timer_;
 };
 

@@ -40,7 +40,7 @@ void ControlPlaneTest::start_cluster(int merger_count, bool has_processors) {
 void ControlPlaneTest::start_coordinator(TestCoordinator& node) {
   const std::string& name = node.host.get_name();
   node.store = std::make_unique<MemoryStore>(node.host, store_state_, store_latency_);
-  MonitorOptions monitor;
+  MonitorOptions monitor{.get_unix_time = [this] { return unix_time_ + simulation_.get_time(); }};
   if (receive_events_) {
     monitor.send_events = [this, &node](const EventPage& page, const auto& on_done) {
       node.host.post(std::bind_front(on_done, receive_events_(page)));
@@ -51,7 +51,8 @@ void ControlPlaneTest::start_coordinator(TestCoordinator& node) {
                                     CoordinatorOptions{.node = {.name = name, .listen_address = name + ":1"},
                                                        .policy = policy_,
                                                        .monitor = monitor,
-                                                       .load_view_key = [this] { return view_key_; }});
+                                                       .load_signing_key = [this] { return signing_key_; },
+                                                       .cluster_id = cluster_id_});
 }
 
 void ControlPlaneTest::kill_coordinator(TestCoordinator& node) {
@@ -121,6 +122,12 @@ void ControlPlaneTest::start_node(TestNode& node) {
                                         .coordinator_addresses = coordinator_addresses_,
                                         .cache = node.cache,
                                         .store_cache = [&node](const Bytes& cache) { node.cache = cache; },
+                                        .copies = Bytes::copy_from(node.copies),
+                                        .store_copies =
+                                            [&node](const Bytes& content, bool is_replacement) {
+                                              if (is_replacement) node.copies.clear();
+                                              node.copies += content.as_text();
+                                            },
                                         .on_drain_request = [&node] { node.directory->announce_drain(); },
                                         .check_stage =
                                             [this](const CheckStage& check, const auto& on_reply) {
@@ -138,7 +145,7 @@ void ControlPlaneTest::start_node(TestNode& node) {
        .on_publisher_move = [&node](ChannelId id,
                                     const std::string& address) { node.moved_publishers[id] = address; },
        .measure_activity = [this, &node] { return measure_activity(node); },
-       .get_highest_channel_id = [&node] { return node.highest_channel_id; }});
+       .list_replica_ids = [&node] { return node.replica_ids; }});
   node.watches.clear();
   if (!node.watches_all_names) return;
   for (const std::string& name : watched_names_) node.watches.push_back(node.directory->hold_name(name));

@@ -23,6 +23,7 @@ struct TestNode {
   SimulatedRuntime& host;
   NodeEntry entry;
   Bytes cache;
+  std::string copies;
   NodeLoad load;
   /// The addresses to which the coordinator has sent publishers of this ingest.
   std::map<ChannelId, std::string> moved_publishers;
@@ -32,7 +33,8 @@ struct TestNode {
   /// For the next activity report.
   std::vector<TrackMove> moves;
   std::vector<PublisherRefusal> refusals;
-  ChannelId highest_channel_id = ChannelId::none;
+  /// Logs without a copy of their entries.
+  std::vector<ChannelId> replica_ids;
   bool watches_all_names = true;
   std::vector<NameWatch> watches;
 };
@@ -87,6 +89,8 @@ class ControlPlaneTest : public testing::Test {
 
   const Directory& get_view() const { return *ingest_->directory; }
   ChannelEntry get_entry(ChannelId id) const { return get_view().get_channels().at(id); }
+  /// Of the latest incarnation.
+  ChannelId get_id(const std::string& name) const { return get_view().find_channel_by_name(name)->id; }
   size_t count_replicas(const TestNode& merger) const;
   size_t count_leaders(const TestNode& merger) const;
   /// Repeats the reports of all mergers, after a change of the fields below.
@@ -95,7 +99,10 @@ class ControlPlaneTest : public testing::Test {
   Simulation simulation_;
   ClusterPolicy policy_;
   /// Applies from the next election on. Without it, coordinators sign nothing.
-  std::optional<std::string> view_key_ = "key";
+  std::optional<std::string> signing_key_ = "key";
+  uint64_t cluster_id_ = 1;
+  /// Of the coordinators' clocks, at the start of the simulation.
+  Duration unix_time_ = 1'800'000'000s;
   MemoryStoreState store_state_;
   Duration store_latency_ = 1ms;
   std::list<TestCoordinator> coordinators_;

@@ -36,7 +36,7 @@ class FailoverTest : public ControlPlaneTest {
 TEST_F(FailoverTest, StandbyTakesOverAndKeepsTheReservations) {
   kill_coordinator(get_leader());
   const Duration start_time = simulation_.get_time();
-  EXPECT_EQ(start_channel("next"), ChannelId{11});
+  EXPECT_GT(start_channel("next"), channels_.rbegin()->first);
   EXPECT_LT(simulation_.get_time() - start_time, 2s);
   EXPECT_EQ(get_status()["pools"]["video"]["reserved_track_count"], 11);
   expect_unchanged_views(10s);
@@ -227,7 +227,7 @@ TEST_F(FailoverTest, CommitWhoseReplyIsLostIsAppliedOnce) {
   simulation_.run_for(100ms);
   leader.store->set_reachable(true);
   simulation_.run_for(1s);
-  EXPECT_EQ(std::get<ChannelId>(result.value()), ChannelId{11});
+  EXPECT_EQ(std::get<ChannelId>(result.value()), ChannelId{to_integer(channels_.rbegin()->first) + 1});
   EXPECT_EQ(&get_leader(), &leader);
 }
 
@@ -245,7 +245,7 @@ TEST_F(FailoverTest, RestartedNodeGetsTheViewFromAMerger) {
   kill_node(*mergers_[0]);
   kill_node(*ingest_);
   start_node(*ingest_);
-  EXPECT_FALSE(get_view().is_incarnation_removed("channel-0", ChannelId{1}));
+  EXPECT_FALSE(get_view().is_incarnation_removed("channel-0", channels_.begin()->first));
   simulation_.run_for(500ms);
   EXPECT_EQ(get_view().get_channels().size(), 10);
   EXPECT_FALSE(get_view().is_coordinator_reachable());
@@ -254,7 +254,7 @@ TEST_F(FailoverTest, RestartedNodeGetsTheViewFromAMerger) {
 TEST_F(FailoverTest, ErasedStoreIsRestoredFromTheNodes) {
   restart_coordinators({});
   expect_unchanged_views(8s);
-  EXPECT_EQ(start_channel("next"), ChannelId{11});
+  EXPECT_GT(start_channel("next"), channels_.rbegin()->first);
   EXPECT_EQ(get_status()["pools"]["video"]["reserved_track_count"], 11);
 }
 
@@ -265,12 +265,12 @@ TEST_F(FailoverTest, RolledBackStoreReusesNoChannelId) {
   channels_ = {*get_view().get_channels().rbegin()};
   restart_coordinators(old_state);
   expect_unchanged_views(8s);
-  EXPECT_EQ(start_channel("next"), ChannelId{711});
+  EXPECT_GT(start_channel("next"), channels_.rbegin()->first);
 }
 
 TEST_F(FailoverTest, NodeIgnoresAnotherCluster) {
-  // Every node restarts, so none can restore the erased store.
   for (TestNode& node : nodes_) kill_node(node);
+  ++cluster_id_;
   restart_coordinators({});
   const TestNode& new_node = add_node({.role = Role::edge});
   ASSERT_TRUE(simulation_.run_until([&] { return new_node.directory->is_coordinator_reachable(); }, 10s));
@@ -278,7 +278,7 @@ TEST_F(FailoverTest, NodeIgnoresAnotherCluster) {
   simulation_.run_for(10s);
   EXPECT_EQ(new_node.directory->get_nodes().size(), 1);
   EXPECT_TRUE(mergers_[0]->directory->get_nodes().empty());
-  EXPECT_FALSE(mergers_[0]->directory->is_channel_removed(ChannelId{1}));
+  EXPECT_FALSE(mergers_[0]->directory->is_channel_removed(channels_.begin()->first));
 }
 
 TEST_F(FailoverTest, DamagedCacheIsAnError) {

@@ -352,7 +352,7 @@ TEST_F(OverloadTest, PublishersMoveToAnIngestWithCapacity) {
   capacity = 10;
   simulation_.run_for(5s);
   EXPECT_THAT(ingest_->moved_publishers.size(), AllOf(Ge(10), Le(15)));
-  EXPECT_EQ(ingest_->moved_publishers[ChannelId{20}], "spare:2");
+  EXPECT_EQ(ingest_->moved_publishers[get_id("channel-19")], "spare:2");
   ingest_->load.delayed_channels.clear();
   timer.reset();
   simulation_.run_for(1s);
@@ -487,8 +487,8 @@ TEST_F(DiskSpaceTest, NewestChannelsEndAndExpireEarlyWhenTwoDisksCannotHoldAll) 
   simulation_.run_for(1s);
   const std::vector<ChannelId> channels = list_live_channels();
   EXPECT_THAT(channels.size(), AllOf(Ge(9), Le(12)));
-  EXPECT_EQ(channels.back(), ChannelId{channels.size()});
-  EXPECT_THAT(get_entry(ChannelId{20}).shed_reason, HasSubstr("is full"));
+  EXPECT_EQ(channels.back(), get_id("channel-" + std::to_string(channels.size() - 1)));
+  EXPECT_THAT(get_entry(get_id("channel-19")).shed_reason, HasSubstr("is full"));
 
   finish_stopping_channels();
   simulation_.run_for(2s);
@@ -505,7 +505,7 @@ TEST_F(DiskSpaceTest, ChannelWithAHigherPriorityOutlivesOlderOnes) {
   set_disks(3, {.capacity = 0, .max_size = 50'000'000});
   simulation_.run_for(1s);
   EXPECT_EQ(get_entry(newest).state, ChannelState::live);
-  EXPECT_THAT(get_entry(ChannelId{19}).shed_reason, HasSubstr("is full"));
+  EXPECT_THAT(get_entry(get_id("channel-18")).shed_reason, HasSubstr("is full"));
 }
 
 TEST_F(DiskSpaceTest, LogsThatStayFullEndChannelsUntilTheyRecover) {

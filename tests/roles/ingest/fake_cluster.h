@@ -27,6 +27,7 @@ struct FakeLog {
 struct FakeClusterState {
   std::map<NodeId, NodeEntry> nodes;
   std::map<ChannelId, ChannelEntry> channels;
+  std::set<AccessBlock> blocks;
   std::map<ChannelId, FakeLog> logs;
   bool is_coordinator_reachable = true;
   bool can_place_channel = true;
@@ -62,6 +63,7 @@ class FakeDirectory final : public Directory {
   const std::map<ChannelId, ChannelEntry>& get_channels() const override { return state_.channels; }
   const ChannelEntry* find_channel_by_name(const std::string& name) const override;
   bool is_channel_removed(ChannelId) const override { return false; }
+  const std::set<AccessBlock>& get_blocks() const override { return state_.blocks; }
   bool is_coordinator_reachable() const override { return state_.is_coordinator_reachable; }
   void open_channel(const ChannelRequest& request, ChannelId awaited_incarnation,
                     OpenHandler on_open) override;

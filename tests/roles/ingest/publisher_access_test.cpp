@@ -113,6 +113,9 @@ class CreatedChannelTest : public PublisherAccessTest {
   }
 
   ChannelSettings get_authorized_settings(ChannelId lost_incarnation = ChannelId::none) {
+    // As the coordinator does.
+    state.blocks.clear();
+    if (get_lasting_settings(entry) != OperatorSettings{}) state.blocks = {make_settings_block(entry)};
     reset_request();
     request.lost_incarnation = lost_incarnation;
     EXPECT_EQ(authorize_request(), "");

@@ -63,7 +63,7 @@ TEST_F(ArrivalStampTest, EveryUnitOfAChannelWithoutADelayHasItsIngestsWallTime) 
   start_run();
   const Duration now = get_cluster().list_nodes(Role::ingest).front()->host.read_clocks().unix_time;
   std::vector<Duration> times;
-  for (const LogEntry& entry : list_replicas().front()->data.disk.replicas.at(ChannelId{1}).entries) {
+  for (const LogEntry& entry : list_replicas().front()->data.disk.replicas.at(first_incarnation).entries) {
     if (const auto* record = std::get_if<UnitRecord>(&entry.record))
       times.push_back(record->arrival.time.unix_time);
   }

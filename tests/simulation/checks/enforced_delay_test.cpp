@@ -45,7 +45,7 @@ class EnforcedDelayTest : public ScriptedRunTest {
     const Viewer viewer(get_workload().get_viewer_host(),
                         {.addresses = get_cluster().list_client_addresses(Role::edge),
                          .channel = "news",
-                         .cursor = Cursor{ChannelId{1}, burst_bundle}},
+                         .cursor = Cursor{first_incarnation, burst_bundle}},
                         {.on_bundle = [&](const Bundle&) {
                           if (!release_time) release_time = run->get_simulation().get_time();
                         }});

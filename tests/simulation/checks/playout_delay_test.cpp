@@ -224,7 +224,7 @@ TEST_P(PlayoutDelayTest, ElectionDoesNotRestartTheDelayOfReleasedBundles) {
   const Viewer recorder(get_workload().get_viewer_host(),
                         {.addresses = get_cluster().list_client_addresses(Role::edge),
                          .channel = "news",
-                         .cursor = Cursor{ChannelId{1}, 0}},
+                         .cursor = Cursor{first_incarnation, 0}},
                         {.on_finished = [&](const std::optional<Error>& error) { is_finished = !error; }});
   run_for(3s);
   EXPECT_TRUE(is_finished);

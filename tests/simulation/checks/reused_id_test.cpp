@@ -1,11 +1,10 @@
 #include "adapters/status/status_document.h"
-#include "known_issues/expected_failure.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {
 namespace {
 
-/// The metadata store and every stored view are from before the channel "news" began.
+/// The metadata store and every directory cache are from before the channel "news" began.
 class ReusedIdTest : public ScriptedRunTest {
  protected:
   void SetUp() override {
@@ -23,6 +22,7 @@ class ReusedIdTest : public ScriptedRunTest {
     for (SimulatedNode& node : get_cluster().get_nodes()) {
       SimulatedCluster::cut_power(node);
       node.data.directory_cache = caches.at(node.data.id);
+      node.data.metadata_copies.clear();
     }
     get_cluster().get_metadata() = backup;
     for (SimulatedNode& node : get_cluster().get_nodes()) {
@@ -31,7 +31,7 @@ class ReusedIdTest : public ScriptedRunTest {
     run_for(5s);
   }
 
-  /// A time before 1970 counts as zero, so each restore then skips the same ids.
+  /// A time before 1970 counts as zero, so only a random step separates the ids of two restores.
   void stop_clocks() { get_cluster().set_unix_time_offset(-24h); }
 
   ChannelId find_channel_id(const std::string& name) {
@@ -75,7 +75,7 @@ TEST_F(ReusedIdTest, NewChannelSkipsTheIdOfAStoredLog) {
   restore_backup();
   const ChannelId id = start_and_forget_channel();
   start_replicas();
-  EXPECT_EQ(to_integer(start_other_channel()), to_integer(id) + 1);
+  EXPECT_GT(start_other_channel(), id);
 }
 
 TEST_F(ReusedIdTest, NewChannelSkipsTheIdsOfMergersThatReturnLate) {
@@ -94,16 +94,16 @@ TEST_F(ReusedIdTest, SecondRestoreReusesNoIdIfTheClockHasNotAdvanced) {
   restore_backup();
   const ChannelId id = start_and_forget_channel();
   const ChannelId other_id = start_other_channel();
-  EXPECT_KNOWN_ISSUE(other_id == id) << "the id is reused";
-  EXPECT_GT(other_id, id);
+  EXPECT_NE(other_id, ChannelId::none);
+  EXPECT_NE(other_id, id);
 }
 
-TEST_F(ReusedIdTest, MergerThatReturnsLateDiscardsItsLogOfAReusedId) {
-  stop_clocks();
-  restore_backup();
+TEST_F(ReusedIdTest, LogThatNoCoordinatorKnowsLastsForItsRetentionAndTenMinutes) {
   const ChannelId id = start_and_forget_channel();
-  ASSERT_EQ(start_other_channel(), id);
   start_replicas();
+  run_for(10min);
+  for (const SimulatedNode* merger : replicas) EXPECT_TRUE(merger->data.disk.replicas.contains(id));
+  run_for(plan.cluster.policy.retention + 30s);
   for (const SimulatedNode* merger : replicas)
     EXPECT_EQ(merger->process->service->get_status().gauges["replica_count"], 0);
 }

@@ -21,7 +21,8 @@ class ScriptedRunTest : public testing::Test {
     if (const char* mode = std::getenv("REPLAY_LOG"))
       replay_log.emplace(run->get_simulation(), get_cluster(), mode == std::string_view("frames"));
     if (frame_observer) get_network().add_frame_observer(std::move(frame_observer));
-    get_cluster().add_entry_observer([this](NodeId, ChannelId, LogIndex, const LogEntry& entry) {
+    get_cluster().add_entry_observer([this](NodeId, ChannelId id, LogIndex, const LogEntry& entry) {
+      if (first_incarnation == ChannelId::none) first_incarnation = id;
       if (const auto* start = std::get_if<TermStartRecord>(&entry.record)) leader_id = start->leader;
     });
     run->start_channels();
@@ -82,6 +83,8 @@ class ScriptedRunTest : public testing::Test {
   std::optional<ClusterRun> run;
   std::optional<ReplayLog> replay_log;
   NodeId leader_id = NodeId::none;
+  /// The first incarnation that has had a log entry.
+  ChannelId first_incarnation = ChannelId::none;
 };
 
 }  // namespace tracksplit

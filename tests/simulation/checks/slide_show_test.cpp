@@ -16,7 +16,7 @@ class SlideShowTest : public ScriptedRunTest {
   }
 
   size_t count_entries() {
-    return list_replicas().front()->data.disk.replicas.at(ChannelId{1}).entries.size();
+    return list_replicas().front()->data.disk.replicas.at(first_incarnation).entries.size();
   }
 };
 

@@ -4,8 +4,6 @@
 namespace tracksplit {
 namespace {
 
-constexpr ChannelId first_incarnation{1};
-
 class SurvivingCopyTest : public ScriptedRunTest {
  protected:
   struct Reading {

@@ -11,8 +11,6 @@ namespace tracksplit {
 /// Records which units viewers get, to compare them with the acknowledged ones.
 class UnitLossTest : public ScriptedRunTest {
  protected:
-  static constexpr ChannelId first_incarnation{1};
-
   /// Each element is a unit's source and sequence.
   using UnitSet = std::set<std::pair<Source, uint64_t>>;
 
@@ -84,7 +82,7 @@ class UnitLossTest : public ScriptedRunTest {
     return recording;
   }
 
-  static UnitSet list_stored_units(const SimulatedNode& merger) {
+  UnitSet list_stored_units(const SimulatedNode& merger) {
     UnitSet units;
     const auto replica = merger.data.disk.replicas.find(first_incarnation);
     if (replica == merger.data.disk.replicas.end()) return units;

@@ -40,7 +40,7 @@ class VideoPauseTest : public ScriptedRunTest {
     for (const size_t index : {0, 1}) get_cluster().start_node(*replicas[index]);
   }
   size_t count_entries() {
-    return list_replicas().front()->data.disk.replicas.at(ChannelId{1}).entries.size();
+    return list_replicas().front()->data.disk.replicas.at(first_incarnation).entries.size();
   }
 };
 

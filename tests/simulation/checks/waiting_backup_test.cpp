@@ -84,7 +84,7 @@ TEST_P(WaitingBackupTest, IngestWithoutAViewRequestsNoIncarnationForABackup) {
   EXPECT_THAT(interruption_messages, testing::Contains(testing::HasSubstr("has no directory yet")));
   expect_final_error();
   ASSERT_NE(find_latest_entry(), nullptr);
-  EXPECT_EQ(find_latest_entry()->id, ChannelId{1});
+  EXPECT_EQ(find_latest_entry()->id, first_incarnation);
   EXPECT_EQ(find_latest_entry()->state, ChannelState::ended);
 }
 

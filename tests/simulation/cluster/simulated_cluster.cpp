@@ -94,7 +94,13 @@ void SimulatedCluster::start_node(SimulatedNode& node) {
     DirectoryClientOptions options{
         .self_id = node.data.id,
         .cache = node.data.directory_cache,
-        .store_cache = [&node](const Bytes& cache) { node.data.directory_cache = cache; }};
+        .store_cache = [&node](const Bytes& cache) { node.data.directory_cache = cache; },
+        .copies = Bytes::copy_from(node.data.metadata_copies),
+        .store_copies =
+            [&node](const Bytes& content, bool is_replacement) {
+              if (is_replacement) node.data.metadata_copies.clear();
+              node.data.metadata_copies += content.as_text();
+            }};
     for (const SimulatedNode* coordinator : list_nodes(Role::coordinator)) {
       options.coordinator_addresses.push_back(coordinator->get_peer_address());
     }

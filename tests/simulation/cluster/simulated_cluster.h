@@ -41,6 +41,7 @@ struct SimulatedClusterOptions {
 struct SimulatedData {
   NodeId id = NodeId::none;
   Bytes directory_cache;
+  std::string metadata_copies;
   SimulatedDisk disk;
 };
 

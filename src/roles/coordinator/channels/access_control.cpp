@@ -16,6 +16,9 @@ constexpr size_t max_block_count = 100'000;
 /// keys.
 constexpr size_t max_block_count_for_tokens = max_block_count / 2;
 constexpr size_t max_credential_id_size = 128;
+/// No channel name or credential id is longer.
+constexpr size_t max_block_name_size = 255;
+constexpr ptrdiff_t max_settings_count = 20'000;
 
 std::string describe_block(const AccessBlock& block) {
   return fmt::format("{} {:?}", block.kind == BlockKind::channel ? "channel" : "token or key", block.name);
@@ -51,14 +54,17 @@ AdminReply add_block(ClusterState& state, const AccessBlock& block) {
 
 AdminReply stop_channel(ClusterState& state, const std::string& name) {
   const AccessBlock block{BlockKind::channel, name};
-  std::vector<ChannelEntry> incarnations;
-  if (const auto ids = state.get_view().get_incarnations().find(name);
-      ids != state.get_view().get_incarnations().end()) {
-    for (const ChannelId id : ids->second) incarnations.push_back(*state.get_view().find_channel(id));
-  }
-  if (incarnations.empty() && !state.get_view().get_blocks().contains(block))
+  if (state.get_view().find_channel_by_name(name) == nullptr && !has_stored_settings(state, name) &&
+      !state.get_view().get_blocks().contains(block))
     return {AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)};
-  for (ChannelEntry& channel : incarnations) {
+  stop_incarnations(state, name);
+  clear_settings(state, name);
+  return add_block(state, block);
+}
+
+void stop_incarnations(ClusterState& state, const std::string& name) {
+  for (const ChannelId id : state.get_view().list_incarnations(name)) {
+    ChannelEntry channel = *state.get_view().find_channel(id);
     channel.is_stopped = true;
     if (channel.state == ChannelState::live) {
       channel.state = ChannelState::stopping;
@@ -67,7 +73,6 @@ AdminReply stop_channel(ClusterState& state, const std::string& name) {
     }
     state.put_channel(std::move(channel));
   }
-  return add_block(state, block);
 }
 
 AdminReply revoke_credential(ClusterState& state, const std::string& id) {
@@ -84,10 +89,30 @@ AdminReply check_credential(const ClusterState& state, const TokenVerdict& verdi
 }
 
 AdminReply remove_block(ClusterState& state, const AccessBlock& block) {
-  if (!state.get_view().get_blocks().contains(block))
-    return {AdminOutcome::not_found, describe_block(block) + " is not blocked"};
-  state.set_blocked(block, false);
+  const bool was_blocked = state.get_view().get_blocks().contains(block);
+  // The mergers may have a block that an outdated store lacks. "Is not blocked" must hold after the merge.
+  if (block.name.size() <= max_block_name_size) state.set_blocked(block, false);
+  if (!was_blocked) return {AdminOutcome::not_found, describe_block(block) + " is not blocked"};
   return announce_block(state, block, "is allowed again");
+}
+
+bool has_restricting_settings(const ClusterPolicy& policy, const ChannelEntry& channel) {
+  const OperatorSettings created = get_lasting_settings(channel);
+  const ChannelSettings& settings = created.settings;
+  const bool has_own_private_stage =
+      !settings.pipeline.empty() && settings.pipeline != policy.publish_pipeline &&
+      std::ranges::any_of(channel.config->tracks,
+                          [](const TrackConfig& track) { return track.stage.privacy; });
+  return settings.playout_delay > 0us || !settings.languages.empty() ||
+         created.max_kbps != PerSource<uint32_t>{} || has_own_private_stage;
+}
+
+bool has_stored_settings(const ClusterState& state, const std::string& name) {
+  return state.get_view().get_blocks().contains({BlockKind::settings, name});
+}
+
+void clear_settings(ClusterState& state, const std::string& name) {
+  if (has_stored_settings(state, name)) state.set_blocked({BlockKind::settings, name}, false);
 }
 
 AdminRequest complete_creation(const ClusterState& state, AdminRequest creation) {
@@ -106,7 +131,7 @@ AdminRequest complete_creation(const ClusterState& state, AdminRequest creation)
     }
   }
   if (latest != nullptr && latest->is_broadcast_running()) {
-    const OperatorSettings created = get_operator_settings(latest, request.format);
+    const OperatorSettings created = get_operator_settings(state.get_view(), request.name, request.format);
     set_requested_settings(request,
                            apply_operator_settings(get_requested_settings(request), created.settings));
     for (const Source source : all_sources) {
@@ -120,6 +145,13 @@ AdminRequest complete_creation(const ClusterState& state, AdminRequest creation)
 }
 
 std::optional<AdminReply> check_creation(const ClusterState& state, const AdminRequest& creation) {
+  const std::set<AccessBlock>& blocks = state.get_view().get_blocks();
+  if (std::ssize(blocks) >= max_settings_count && !has_stored_settings(state, creation.channel.name) &&
+      std::distance(blocks.lower_bound({BlockKind::settings}), blocks.end()) >= max_settings_count) {
+    return AdminReply{AdminOutcome::capacity_exhausted,
+                      fmt::format("max_settings_count={} names have settings; end unused channels first",
+                                  max_settings_count)};
+  }
   const ChannelEntry* channel = state.get_view().find_channel_by_name(creation.channel.name);
   if (channel == nullptr || channel->state > ChannelState::live || !channel->config) return std::nullopt;
   const ChannelConfig& config = *channel->config;
@@ -157,6 +189,9 @@ AdminReply adopt_channel(ClusterState& state, ChannelId id, const AdminRequest& 
     config.operator_kbps = {request.rates.video.kbps, request.rates.audio.kbps};
     config.operator_max_kbps = creation.max_kbps;
     ++channel.hold_version;
+    has_restricting_settings(state.get_policy(), channel)
+        ? state.set_blocked(make_settings_block(channel), true)
+        : clear_settings(state, channel.name);
     state.put_channel(std::move(channel));
   }
   return {AdminOutcome::ok, fmt::format("the channel is live: incarnation={}", to_integer(id))};

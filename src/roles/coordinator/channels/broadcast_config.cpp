@@ -10,10 +10,10 @@ namespace tracksplit {
 ChannelConfig make_broadcast_config(const ClusterState& state, ChannelRequest request,
                                     bool is_operator_request) {
   const ClusterPolicy& policy = state.get_policy();
-  const ChannelEntry* latest = state.get_view().find_channel_by_name(request.name);
   // The ingest has applied these already, unless its directory is behind.
   const OperatorSettings inherited =
-      is_operator_request ? OperatorSettings{} : get_operator_settings(latest, request.format);
+      is_operator_request ? OperatorSettings{}
+                          : get_operator_settings(state.get_view(), request.name, request.format);
   set_requested_settings(request,
                          apply_operator_settings(get_requested_settings(request), inherited.settings));
 

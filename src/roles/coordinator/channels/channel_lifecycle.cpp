@@ -4,11 +4,11 @@
 
 #include "adapters/directory/control_link.h"
 #include "adapters/directory/holders.h"
-#include "adapters/directory/operator_settings.h"
 #include "base/core/channel_settings.h"
 #include "base/core/timing.h"
 #include "roles/coordinator/admission/admission.h"
 #include "roles/coordinator/admission/reservation_change.h"
+#include "roles/coordinator/channels/access_control.h"
 #include "roles/coordinator/channels/broadcast_config.h"
 #include "roles/coordinator/placement/connectivity.h"
 #include "roles/coordinator/placement/placement.h"
@@ -25,49 +25,8 @@ constexpr size_t max_admission_count_per_check = 128;
 constexpr size_t max_queued_start_count = 20'000;
 constexpr size_t max_handler_count = 64;
 constexpr size_t max_channel_count = 100'000;
-/// Of the entries that remain only for an operator's settings.
-constexpr size_t max_expired_entry_count = max_channel_count / 10;
 constexpr Duration start_timeout = default_timing.get_operation_timeout();
 constexpr int max_attempt_count = 2;
-
-/// `channel` must have ended.
-bool awaits_publisher(const ClusterState& state, const ChannelEntry& channel) {
-  return state.now() - state.get_status(channel.id).state_time < publisher_timeout &&
-         state.get_view().find_channel_by_name(channel.name)->id == channel.id;
-}
-
-/// True if a publisher could gain something by waiting until the settings are gone.
-bool restricts_publisher(const ClusterPolicy& policy, const OperatorSettings& created,
-                         const ChannelConfig& config) {
-  const ChannelSettings& settings = created.settings;
-  const bool has_own_private_stage =
-      !settings.pipeline.empty() && settings.pipeline != policy.publish_pipeline &&
-      std::ranges::any_of(config.tracks, [](const TrackConfig& track) { return track.stage.privacy; });
-  return settings.playout_delay > 0us || !settings.languages.empty() ||
-         created.max_kbps != PerSource<uint32_t>{} || has_own_private_stage;
-}
-
-/// An earlier entry of the name can outlast `channel`, and its settings would then apply again.
-bool replaces_settings(const ClusterState& state, const ChannelEntry& channel) {
-  const std::set<ChannelId>& ids = state.get_view().get_incarnations().at(channel.name);
-  return std::any_of(ids.begin(), ids.lower_bound(channel.id), [&](ChannelId id) {
-    const ChannelEntry& earlier = *state.get_view().find_channel(id);
-    return earlier.config &&
-           get_operator_settings(&earlier, earlier.config->request.format) != OperatorSettings{};
-  });
-}
-
-bool keeps_operator_settings(const ClusterState& state, const ChannelEntry& channel) {
-  // A later incarnation has inherited them, but its start may still be withdrawn.
-  const ChannelEntry& latest = *state.get_view().find_channel_by_name(channel.name);
-  if (latest.id != channel.id && latest.state != ChannelState::starting) return false;
-  // After a restore, the next merger that registers supplies the configuration.
-  if (!channel.config) return channel.is_expired && !channel.is_ended_by_operator && !channel.is_stopped;
-  const OperatorSettings created = get_operator_settings(&channel, channel.config->request.format);
-  return restricts_publisher(state.get_policy(), created, *channel.config) ||
-         (awaits_publisher(state, channel) && created != OperatorSettings{}) ||
-         replaces_settings(state, channel);
-}
 
 /// Whether the output of the ended `channel` is on a disk, but has no quorum to serve it.
 bool is_output_unavailable(const ClusterState& state, const ChannelEntry& channel) {
@@ -139,9 +98,7 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, NodeId ingest
         make_unavailable_error(fmt::format("max_queued_start_count={} reached", max_queued_start_count)));
   }
 
-  Start start{.lacks_latest_config = latest != nullptr && !latest->config && ingest != NodeId::none,
-              .ingest = ingest,
-              .request_time = state_.now()};
+  Start start{.ingest = ingest, .request_time = state_.now()};
   try {
     start.unsplit_config = make_broadcast_config(state_, request, ingest == NodeId::none);
     start.config = choose_lanes(*start.unsplit_config, take_batch_turn().get_video_capacity(), {});
@@ -186,16 +143,40 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
 AdminReply ChannelLifecycle::end_channel(const std::string& name) {
   const DirectoryView& view = state_.get_view();
   const ChannelEntry* latest = view.find_channel_by_name(name);
-  if (latest == nullptr) return {AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)};
+  if (latest == nullptr && !has_stored_settings(state_, name))
+    return {AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)};
   if (starts_.contains(name)) return {AdminOutcome::conflict, "the channel is still starting"};
   // An earlier entry of the name can outlast the latest one.
-  for (const ChannelId id : std::set(view.get_incarnations().at(name))) {
+  for (const ChannelId id : view.list_incarnations(name)) {
     ChannelEntry channel = *view.find_channel(id);
     channel.is_ended_by_operator = true;
     state_.put_channel(std::move(channel));
+    stop_channel(id, "an operator requested it");
   }
-  stop_channel(latest->id, "an operator requested it");
+  clear_settings(state_, name);
   return {AdminOutcome::ok, fmt::format("channel {:?} is stopping", name)};
+}
+
+void ChannelLifecycle::end_outdated_broadcast(ChannelId id) {
+  constexpr std::string_view reason =
+      "it has started without the operator's settings, which are restored now";
+  const ChannelEntry& channel = *state_.get_view().find_channel(id);
+  if (channel.state != ChannelState::starting) return stop_channel(id, reason);
+  const std::string name = channel.name;
+  withdraw_start(id, reason);
+  finish_start(name, make_unavailable_error(std::string(reason)));
+}
+
+void ChannelLifecycle::handle_merged_copies() {
+  queued_names_.clear();
+  batch_.reset();
+  std::vector<std::string> names;
+  for (const auto& [name, start] : starts_) {
+    const ChannelEntry* latest = state_.get_view().find_channel_by_name(name);
+    if (latest == nullptr || latest->state != ChannelState::starting) names.push_back(name);
+  }
+  for (const std::string& name : names)
+    finish_start(name, make_unavailable_error("the channel's settings may only now have been restored"));
 }
 
 void ChannelLifecycle::stop_channel(ChannelId id, std::string_view reason) {
@@ -221,13 +202,8 @@ void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
   };
   std::vector<std::pair<ChannelId, std::string_view>> failed_starts;
   std::vector<ChannelId> expired;
-  std::vector<ChannelId> retained;
   const Duration elapsed = state_.now() - std::exchange(last_check_time_, state_.now());
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
-    if (channel.is_expired) {
-      (keeps_operator_settings(state_, channel) ? retained : expired).push_back(id);
-      continue;
-    }
     const Duration age = state_.now() - state_.get_status(id).state_time;
     if (channel.state == ChannelState::starting) {
       if (is_link_state_known && std::ranges::any_of(channel.replicas, is_disconnected)) {
@@ -247,13 +223,7 @@ void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
       if (age - unavailable_time >= retention) expired.push_back(id);
     }
   }
-  for (const ChannelId id : expired) remove_expired_channel(id);
-  if (retained.size() > max_expired_entry_count) {
-    state_.record_event(
-        fmt::format("channel {:?} has lost the settings of `channel create`: over {} idle names have some",
-                    state_.get_view().find_channel(retained.front())->name, max_expired_entry_count));
-    state_.remove_channel(retained.front());
-  }
+  for (const ChannelId id : expired) state_.remove_channel(id);
   for (const auto& [id, reason] : failed_starts) retry_start(id, reason);
   batch_.reset();
   is_pacing_ = false;
@@ -269,14 +239,6 @@ void ChannelLifecycle::handle_load(NodeId node) {
 
 StartBatch& ChannelLifecycle::take_batch_turn() {
   return batch_ && batch_->take_turn() ? *batch_ : batch_.emplace(state_);
-}
-
-void ChannelLifecycle::remove_expired_channel(ChannelId id) {
-  ChannelEntry expired = *state_.get_view().find_channel(id);
-  if (!keeps_operator_settings(state_, expired)) return state_.remove_channel(id);
-  expired.is_expired = expired.is_log_lost = true;
-  expired.generations.clear();
-  state_.put_channel(std::move(expired));
 }
 
 void ChannelLifecycle::admit_queued_starts(size_t max_count) {
@@ -314,9 +276,6 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start, StartBatch& bat
   if (state_.get_view().get_channels().size() >= max_channel_count) {
     return make_capacity_refusal("directory", fmt::format("max_channel_count={}", max_channel_count));
   }
-  const ChannelEntry* latest = state_.get_view().find_channel_by_name(start.config.request.name);
-  if (start.lacks_latest_config && latest != nullptr && latest->config)
-    return make_unavailable_error("the channel's settings have only now been restored");
   if (auto refusal = check_ingest_capacity(state_, start.ingest)) return refusal;
   if (start.unsplit_config) {
     start.config.tracks =
@@ -326,7 +285,6 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start, StartBatch& bat
   if (auto refusal = batch.check_processor_capacity(start.config)) return refusal;
   auto placement = batch.choose_replicas(compute_replica_demand(start.config), start.ingest);
   if (const Error* refusal = std::get_if<Error>(&placement)) return *refusal;
-  start.lacks_latest_config = false;
   const ChannelId id = state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
   ChannelEntry channel = *state_.get_view().find_channel(id);
   channel.priority = get_show_priority(state_, channel.name);

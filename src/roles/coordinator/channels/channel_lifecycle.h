@@ -27,8 +27,10 @@ class ChannelLifecycle {
   AdminReply end_channel(const std::string& name);
   /// Ends a live channel, whose publisher gets `reason` with capacity_exhausted.
   void shed_channel(ChannelId id, const std::string& reason);
-  /// `id` must have ended. Its entry stays, without a log, while it keeps the settings of `channel create`.
-  void remove_expired_channel(ChannelId id);
+  /// Ends a running broadcast that lacks settings which the store did not have at its start.
+  void end_outdated_broadcast(ChannelId id);
+  /// Makes the publishers of the queued starts ask again, because the state has adopted a merger's copies.
+  void handle_merged_copies();
   /// Withdraws overdue starts and removes expired channels. `is_link_state_known` is false while nodes are
   /// still reconnecting to this coordinator.
   void check_timeouts(bool is_link_state_known);
@@ -39,8 +41,6 @@ class ChannelLifecycle {
     /// `config` before the choice of lanes, which is repeated at admission for the space that is free then.
     /// Empty if an earlier coordinator has admitted the start.
     std::optional<ChannelConfig> unsplit_config;
-    /// The name's latest entry had no configuration yet, as after a restore, so `config` inherits nothing.
-    bool lacks_latest_config = false;
     NodeId ingest = NodeId::none;
     Instant request_time;
     int attempt_count = 0;

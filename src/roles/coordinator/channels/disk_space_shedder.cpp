@@ -16,7 +16,7 @@ constexpr Duration replay_duration = 3s;
 
 /// Returns the bytes that a replica of `channel` keeps on a disk that is low on space.
 int64_t compute_min_size(const ChannelEntry& channel) {
-  if (!channel.config || channel.is_expired) return 0;
+  if (!channel.config) return 0;
   const Duration duration = compute_max_viewer_delay(*channel.config) + min_retention + replay_duration;
   return compute_replica_demand(*channel.config).kbps * (duration / 1ms) / 8;
 }
@@ -88,8 +88,7 @@ void DiskSpaceShedder::expire_ended_channels(const Sizes& limits, const Sizes& n
            (limits.contains(merger) && 2 * needed_sizes.at(merger) > limits.at(merger));
   };
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
-    if (channel.state < ChannelState::stopping || channel.is_expired || !channel.config ||
-        !affects_quorum(channel, is_blocked))
+    if (channel.state < ChannelState::stopping || !channel.config || !affects_quorum(channel, is_blocked))
       continue;
     const Duration age = state_.now() - state_.get_status(id).state_time;
     if (age < compute_max_viewer_delay(*channel.config) + min_retention) {

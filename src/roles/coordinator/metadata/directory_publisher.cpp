@@ -10,10 +10,8 @@ namespace tracksplit {
 namespace {
 
 bool needs_config(const DirectoryPublisher::Subscriber& subscriber, const ChannelEntry& channel) {
-  // An expired entry can outlast all mergers of its placement, so every merger stores its settings.
   return channel.config &&
-         (subscriber.role == Role::ingest || (subscriber.role == Role::merger && channel.is_expired) ||
-          contains_node(channel.replicas, subscriber.node) ||
+         (subscriber.role == Role::ingest || contains_node(channel.replicas, subscriber.node) ||
           contains_node(channel.retiring, subscriber.node));
 }
 
@@ -24,15 +22,13 @@ bool is_needed_by_processor(NodeId processor, const NodeEntry& node) {
 
 }  // namespace
 
-DirectoryPublisher::DirectoryPublisher(LinkPool& links, DirectoryUpdate snapshot, ViewSigner signer)
-    : links_(links), signer_(std::move(signer)) {
-  signature_ = signer_.sign_update(snapshot, {snapshot.blocks.begin(), snapshot.blocks.end()});
+DirectoryPublisher::DirectoryPublisher(LinkPool& links, DirectoryUpdate snapshot) : links_(links) {
   view_.apply_update(std::move(snapshot));
 }
 
 void DirectoryPublisher::add_subscriber(Link& link, const RegisterNode& registration) {
   const Subscriber& subscriber = subscribers_[link.get_id()] = {registration.node.id, registration.node.role};
-  DirectoryUpdate update = make_empty_update();
+  DirectoryUpdate update = view_.make_empty_update();
   if (is_processor(subscriber.role)) {
     update.is_snapshot = true;
     for (const auto& [id, node] : view_.get_nodes()) {
@@ -145,14 +141,14 @@ void DirectoryPublisher::send_update(Link& link, DirectoryUpdate update, const C
 void DirectoryPublisher::publish(const DirectoryUpdate& update) {
   const bool concerns_all = !update.nodes.empty() || !update.removed_nodes.empty() ||
                             !update.blocks.empty() || !update.removed_blocks.empty() ||
+                            update.unknown_ids != view_.get_unknown_ids() ||
                             update.cluster_version > view_.get_cluster_version();
   if (concerns_all) update_processors(update);
   const std::map<LinkId, ChannelChanges> channel_changes = distribute_channels(update);
   view_.apply_update(update);
   buckets_.handle_update(update);
-  signature_ = signer_.sign_update(update, view_.get_blocks());
 
-  DirectoryUpdate common = make_empty_update();
+  DirectoryUpdate common = view_.make_empty_update();
   common.nodes = update.nodes;
   common.removed_nodes = update.removed_nodes;
   common.blocks = update.blocks;
@@ -186,13 +182,6 @@ void DirectoryPublisher::update_processors(const DirectoryUpdate& update) {
     if (!is_upgrade && processor_update.nodes.empty() && processor_update.removed_nodes.empty()) continue;
     if (Link* link = links_.find(link_id)) link->send(processor_update);
   }
-}
-
-DirectoryUpdate DirectoryPublisher::make_empty_update() const {
-  return {.version = view_.get_version(),
-          .next_channel_id = view_.get_next_channel_id(),
-          .signature = signature_,
-          .cluster_version = view_.get_cluster_version()};
 }
 
 }  // namespace tracksplit

@@ -7,7 +7,6 @@
 #include "adapters/links/link_pool.h"
 #include "protocol/peer/watch_messages.h"
 #include "roles/coordinator/metadata/bucket_cache.h"
-#include "roles/coordinator/metadata/view_signer.h"
 
 namespace tracksplit {
 
@@ -22,10 +21,9 @@ class DirectoryPublisher {
     std::set<std::string> watched_names;
   };
 
-  DirectoryPublisher(LinkPool& links, DirectoryUpdate snapshot, ViewSigner signer);
+  DirectoryPublisher(LinkPool& links, DirectoryUpdate snapshot);
 
   const DirectoryView& get_view() const { return view_; }
-  const ViewSigner& get_signer() const { return signer_; }
   const std::map<LinkId, Subscriber>& get_subscribers() const { return subscribers_; }
 
   /// Sends what `registration` lacks of the node's part, and every later change.
@@ -53,14 +51,10 @@ class DirectoryPublisher {
   static void send_update(Link& link, DirectoryUpdate update, const ChannelChanges& changes);
   /// Call it before `update` is applied to `view_`.
   void update_processors(const DirectoryUpdate& update);
-  /// Returns an update of the current version without entries.
-  DirectoryUpdate make_empty_update() const;
 
   LinkPool& links_;
   DirectoryView view_;
   BucketCache buckets_{view_};
-  ViewSigner signer_;
-  std::string signature_;
   std::map<LinkId, Subscriber> subscribers_;
   std::map<NodeId, LinkId> merger_links_;
   std::unordered_map<std::string, std::vector<LinkId>> watchers_;

@@ -10,6 +10,14 @@
 
 namespace tracksplit {
 
+struct IntentChanges {
+  std::vector<IntentRecord> records;
+  /// Of tombstones that have been dropped.
+  std::vector<std::string> dropped_keys;
+
+  bool empty() const { return records.empty() && dropped_keys.empty(); }
+};
+
 /// The operator's intent, including changes that are not committed yet: one signed record per key, of which
 /// the newest wins. Copies therefore merge in any order, any number of times, to the same result.
 class IntentStore {
@@ -17,7 +25,7 @@ class IntentStore {
   using Records = std::map<std::string, IntentRecord, std::less<>>;
 
   static constexpr size_t max_write_count = 128;
-  /// A new active coordinator reads all records before it serves.
+  /// A new active coordinator reads all records before it serves. Blocks have limits of their own.
   static constexpr size_t max_value_count = 100'000;
   static constexpr size_t max_total_size = size_t{64} << 20;
   /// Beyond it the oldest are dropped.
@@ -28,6 +36,7 @@ class IntentStore {
   /// std::runtime_error if one is damaged.
   IntentStore(const std::vector<StoreWrite>& stored_entries, RecordSigner signer);
 
+  const RecordSigner& get_signer() const { return signer_; }
   /// Includes the tombstones.
   const Records& get_records() const { return records_; }
   /// Returns null for a tombstone too.
@@ -38,12 +47,17 @@ class IntentStore {
   /// Supersedes every record of `key` that this store has seen, even if `unix_time` is behind. Without
   /// `value`, it writes a tombstone.
   void write_value(std::string key, std::optional<std::string> value, Duration unix_time);
-  /// Adopts a copy from elsewhere. Returns false if its signature is invalid, or it is not the newest.
+  /// `record` supersedes the one that this store has for its key, if any.
+  bool is_newer(const IntentRecord& record) const;
+  bool has_valid_signature(const IntentRecord& record) const;
+  /// Adopts a copy from elsewhere if it is newer, and signs it anew. The caller must trust it.
   bool merge_record(IntentRecord record);
+  /// Replaces the signatures of an earlier key.
+  void renew_signatures();
 
   bool has_changes() const { return !changed_keys_.empty(); }
-  /// Appends as many changes as fit into a transaction.
-  void take_writes(std::vector<StoreWrite>& writes);
+  /// Returns as many changes as fit into a transaction, and appends their writes.
+  IntentChanges take_writes(std::vector<StoreWrite>& writes, uint64_t commit_number);
 
  private:
   std::string sign_record(const IntentRecord& record) const;
@@ -56,6 +70,8 @@ class IntentStore {
   std::set<std::pair<uint64_t, std::string>> tombstones_;
   std::set<std::string> changed_keys_;
   uint64_t last_timestamp_ = 0;
+  /// Without the blocks.
+  size_t value_count_ = 0;
   size_t total_size_ = 0;
 };
 

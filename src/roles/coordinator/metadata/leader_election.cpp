@@ -89,7 +89,6 @@ void LeaderElection::finish_request(Duration next_delay) {
 void LeaderElection::handle_observation(const std::optional<LeaderRecord>& record) {
   const Instant now = runtime_.get_observed_time();
   if (record && record->revision != record_.revision) {
-    has_observed_leader_ |= record_.revision != 0;
     record_ = *record;
     record_change_time_ = now;
   }

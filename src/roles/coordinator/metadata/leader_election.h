@@ -37,8 +37,6 @@ class LeaderElection {
   bool is_store_reachable() const;
   /// Of the leader record, as last read or written.
   int64_t get_revision() const { return record_.revision; }
-  /// Another coordinator has written the record while this process has run.
-  bool has_observed_leader() const { return has_observed_leader_; }
 
  private:
   /// While loading, this coordinator holds and renews the record, but has not read the entries yet.
@@ -74,7 +72,6 @@ class LeaderElection {
   bool is_request_in_flight_ = false;
   bool is_commit_requested_ = false;
   bool is_resigning_ = false;
-  bool has_observed_leader_ = false;
   std::function<void()> on_resigned_;
   StoreTransaction transaction_;
   LeaderRecord record_;

@@ -12,6 +12,8 @@ class RecordSigner {
   explicit RecordSigner(std::optional<std::string> key = std::nullopt) : key_(std::move(key)) {}
 
   bool has_key() const { return key_.has_value(); }
+  /// Identifies the key without revealing it; empty without a key.
+  const std::string& get_key_id() const { return key_id_; }
   /// A signature is valid only for its `purpose`, which is one word.
   std::string sign_message(std::string_view purpose, std::string_view message) const;
   /// Compares in constant time.
@@ -19,6 +21,7 @@ class RecordSigner {
 
  private:
   std::optional<std::string> key_;
+  std::string key_id_ = sign_message("key", "id").substr(0, 8);
 };
 
 }  // namespace tracksplit

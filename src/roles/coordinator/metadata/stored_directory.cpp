@@ -8,16 +8,15 @@ namespace tracksplit {
 namespace {
 
 constexpr std::string_view cluster_key = "cluster";
-constexpr std::string_view verification_key = "verification";
 constexpr std::string_view node_prefix = "node/";
 constexpr std::string_view channel_prefix = "channel/";
-constexpr std::string_view block_prefix = "block/";
 
 struct ClusterRecord {
   static constexpr size_t base_field_count = 2;
   ViewVersion version;
   ChannelId next_channel_id = ChannelId::none;
   uint16_t cluster_version = 0;
+  std::vector<ChannelIdRange> unknown_ids;
 };
 
 template <class Id>
@@ -25,34 +24,21 @@ std::string make_key(std::string_view prefix, Id id) {
   return fmt::format("{}{:016x}", prefix, to_integer(id));
 }
 
-std::string make_key(const AccessBlock& block) {
-  return fmt::format("{}{}/{}", block_prefix, to_integer(block.kind), block.name);
-}
-
 }  // namespace
 
-StoreWrite encode_verification_record(const VerificationRecord& record) {
-  return {std::string(verification_key), encode_value(record)};
-}
-
-VerificationRecord decode_verification_record(const std::vector<StoreWrite>& entries) {
-  const auto entry = std::ranges::find(entries, verification_key, &StoreWrite::key);
-  return entry == entries.end() ? VerificationRecord{} : decode_value<VerificationRecord>(*entry);
-}
+std::string make_channel_key(ChannelId id) { return make_key(channel_prefix, id); }
 
 std::vector<StoreWrite> encode_store_writes(const DirectoryUpdate& update) {
   std::vector<StoreWrite> writes{
-      {std::string(cluster_key),
-       encode_value(ClusterRecord{update.version, update.next_channel_id, update.cluster_version})}};
+      {std::string(cluster_key), encode_value(ClusterRecord{update.version, update.next_channel_id,
+                                                            update.cluster_version, update.unknown_ids})}};
   for (const NodeEntry& node : update.nodes)
     writes.push_back({make_key(node_prefix, node.id), encode_value(node)});
   for (const NodeId id : update.removed_nodes) writes.push_back({make_key(node_prefix, id), ""});
   for (const ChannelEntry& channel : update.channels) {
-    writes.push_back({make_key(channel_prefix, channel.id), encode_value(channel)});
+    writes.push_back({make_channel_key(channel.id), encode_value(channel)});
   }
-  for (const ChannelId id : update.removed_channels) writes.push_back({make_key(channel_prefix, id), ""});
-  for (const AccessBlock& block : update.blocks) writes.push_back({make_key(block), encode_value(block)});
-  for (const AccessBlock& block : update.removed_blocks) writes.push_back({make_key(block), ""});
+  for (const ChannelId id : update.removed_channels) writes.push_back({make_channel_key(id), ""});
   return writes;
 }
 
@@ -64,6 +50,7 @@ DirectoryUpdate decode_store_entries(const std::vector<StoreWrite>& entries) {
       snapshot.version = record.version;
       snapshot.next_channel_id = record.next_channel_id;
       snapshot.cluster_version = record.cluster_version;
+      snapshot.unknown_ids = record.unknown_ids;
       if (record.cluster_version > peer_protocol_version) {
         throw std::runtime_error(
             fmt::format("this coordinator has protocol_version={}, below cluster_version={}; upgrade it",
@@ -73,8 +60,6 @@ DirectoryUpdate decode_store_entries(const std::vector<StoreWrite>& entries) {
       snapshot.nodes.push_back(decode_value<NodeEntry>(entry));
     } else if (entry.key.starts_with(channel_prefix)) {
       snapshot.channels.push_back(decode_value<ChannelEntry>(entry));
-    } else if (entry.key.starts_with(block_prefix)) {
-      snapshot.blocks.push_back(decode_value<AccessBlock>(entry));
     }
   }
   return snapshot;

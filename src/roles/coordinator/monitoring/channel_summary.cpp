@@ -187,9 +187,11 @@ void add_channel_summary(StatusDocument& status, const ClusterState& state, cons
       descriptions.push_back(describe_incarnation(state, monitor, id));
   }
   if (selector != "*") return;
-  status.details["stopped_channels"] = status.details["revoked_ids"] = json::array();
+  status.details["stopped_channels"] = status.details["revoked_ids"] = status.details["created_channels"] =
+      json::array();
   for (const AccessBlock& block : state.get_view().get_blocks()) {
     if (block.kind == BlockKind::channel) status.details["stopped_channels"].push_back(block.name);
+    if (block.kind == BlockKind::settings) status.details["created_channels"].push_back(block.name);
     if (block.kind == BlockKind::credential) status.details["revoked_ids"].push_back(block.name);
   }
 }

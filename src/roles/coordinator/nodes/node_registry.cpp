@@ -19,7 +19,9 @@ constexpr size_t max_text_size = 255;
 /// Bounds capacities so that their sum over all nodes cannot overflow.
 constexpr uint64_t max_capacity_microcores = uint64_t{1} << 40;
 
-std::optional<std::string> validate_entry(const NodeEntry& node) {
+}  // namespace
+
+std::optional<std::string> validate_node_entry(const NodeEntry& node) {
   if (node.id == NodeId::none || node.name.empty()) return "the node has no id or no name";
   if (node.role == Role::coordinator || node.role > Role::edge) {
     return fmt::format("role={} cannot register", to_integer(node.role));
@@ -39,12 +41,10 @@ std::optional<std::string> validate_entry(const NodeEntry& node) {
   return std::nullopt;
 }
 
-}  // namespace
-
 NodeRegistry::NodeRegistry(ClusterState& state) : state_(state) { start_grace_period(); }
 
 std::optional<std::string> NodeRegistry::register_node(NodeEntry node, Duration start_time) {
-  if (auto rejection = validate_entry(node)) return rejection;
+  if (auto rejection = validate_node_entry(node)) return rejection;
   const auto& nodes = state_.get_view().get_nodes();
   const NodeEntry* previous = state_.get_view().find_node(node.id);
   if (previous == nullptr && nodes.size() >= max_node_count) {
@@ -96,6 +96,22 @@ std::optional<std::string> NodeRegistry::register_node(NodeEntry node, Duration 
     state_.get_status(node.id).connect_time = state_.now();
   state_.get_status(node.id).start_time = start_time;
   return std::nullopt;
+}
+
+void NodeRegistry::add_unregistered_node(NodeEntry node) {
+  const DirectoryView& view = state_.get_view();
+  // The entry of a channel may name any merger.
+  const bool is_full = node.role != Role::merger && view.get_nodes().size() >= max_node_count;
+  if (view.find_node(node.id) != nullptr || is_full) return;
+  if (view.get_blocks().contains(make_lost_merger_block(node.id))) node.state = NodeState::lost;
+  state_.put_node(node);
+}
+
+void NodeRegistry::apply_lost_records() {
+  for (const auto& [id, node] : state_.get_view().get_nodes()) {
+    if (node.state != NodeState::lost && state_.get_view().get_blocks().contains(make_lost_merger_block(id)))
+      state_.set_node_state(id, NodeState::lost);
+  }
 }
 
 void NodeRegistry::handle_disconnect(NodeId id, Duration silence) {
@@ -182,20 +198,15 @@ bool NodeRegistry::is_link_state_known() const {
   return 2 * connected_count >= up_count;
 }
 
-size_t NodeRegistry::count_mergers(const std::set<NodeId>& excluded) const {
-  return std::ranges::count_if(state_.get_view().get_nodes(), [&](const auto& item) {
-    return item.second.role == Role::merger && item.second.state != NodeState::lost &&
-           !excluded.contains(item.first);
-  });
-}
-
-bool NodeRegistry::has_merger_majority(const std::set<NodeId>& excluded) const {
+bool NodeRegistry::has_merger_majority() const {
+  size_t merger_count = 0;
   size_t connected_count = 0;
   for (const auto& [id, node] : state_.get_view().get_nodes()) {
-    if (node.role != Role::merger || node.state == NodeState::lost || excluded.contains(id)) continue;
+    if (node.role != Role::merger || node.state == NodeState::lost) continue;
+    ++merger_count;
     connected_count += state_.get_status(id).is_connected ? 1 : 0;
   }
-  return 2 * connected_count > count_mergers(excluded);
+  return 2 * connected_count > merger_count;
 }
 
 void NodeRegistry::check_timeouts() {
@@ -241,8 +252,6 @@ void NodeRegistry::check_timeouts() {
 void NodeRegistry::remove_node(NodeId id, std::string_view reason) {
   state_.record_event(make_node_event(event_types::node_removed, *state_.get_view().find_node(id),
                                       fmt::format("is removed: {}", reason)));
-  // A stored entry of an earlier release has no block yet.
-  if (state_.get_node_state(id) == NodeState::lost) state_.set_blocked(make_lost_merger_block(id), true);
   state_.remove_node(id);
 }
 

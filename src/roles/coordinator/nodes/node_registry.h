@@ -4,6 +4,9 @@
 
 namespace tracksplit {
 
+/// Returns the reason if no node may register with `node`.
+std::optional<std::string> validate_node_entry(const NodeEntry& node);
+
 /// Keeps the node entries in step with registrations, disconnections and load reports.
 class NodeRegistry {
  public:
@@ -11,6 +14,10 @@ class NodeRegistry {
 
   /// Returns the reason if `node` is rejected.
   std::optional<std::string> register_node(NodeEntry node, Duration start_time);
+  /// Adds the entry of a node that the store lacks, unless the cluster is full. It counts as disconnected.
+  void add_unregistered_node(NodeEntry node);
+  /// Marks the mergers as lost that an adopted record names.
+  void apply_lost_records();
   /// `silence` has passed since the node was last heard.
   void handle_disconnect(NodeId id, Duration silence);
   void handle_load(NodeId id, const NodeLoad& load);
@@ -28,10 +35,8 @@ class NodeRegistry {
   /// The grace period has ended, or half of the mergers have connected. Nodes find a new coordinator at
   /// nearly the same time, so the absence of another one then confirms an ingest's report of its failure.
   bool is_link_state_known() const;
-  /// Those that are not lost.
-  size_t count_mergers(const std::set<NodeId>& excluded = {}) const;
-  /// More than half of them are connected.
-  bool has_merger_majority(const std::set<NodeId>& excluded = {}) const;
+  /// More than half of the mergers that are not lost are connected.
+  bool has_merger_majority() const;
   /// Marks, declares lost or removes the nodes that have been disconnected for long enough.
   void check_timeouts();
 

@@ -14,13 +14,12 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::string_view key_prefix = "pipeline/";
 constexpr size_t max_pipeline_count = 256;
 constexpr size_t max_text_size = size_t{192} << 10;
 /// Each of them starts each of the pipeline's programs.
 constexpr size_t max_checking_node_count = 16;
 
-std::string make_key(const std::string& name) { return std::string(key_prefix) + name; }
+std::string make_key(const std::string& name) { return std::string(pipeline_key_prefix) + name; }
 
 auto list_records(const IntentStore& intents, std::string_view prefix) {
   const IntentStore::Records& records = intents.get_records();
@@ -52,9 +51,9 @@ PipelineCatalog::PipelineCatalog(ClusterState& state, StageTrials& trials,
 
 void PipelineCatalog::load_pipelines() {
   std::vector<PipelineConfig> pipelines = configured_pipelines_;
-  for (const auto& [key, record] : list_records(state_.get_intents(), key_prefix)) {
+  for (const auto& [key, record] : list_records(state_.get_intents(), pipeline_key_prefix)) {
     if (!record.value) continue;
-    const std::string name = key.substr(key_prefix.size());
+    const std::string name = key.substr(pipeline_key_prefix.size());
     const auto configured = std::ranges::find(pipelines, name, &PipelineConfig::name);
     try {
       PipelineConfig pipeline = state_.get_policy().parse_pipeline(*record.value);

@@ -6,6 +6,8 @@
 
 namespace tracksplit {
 
+inline constexpr std::string_view pipeline_key_prefix = "pipeline/";
+
 /// Keeps the pipelines of the state's policy equal to the configured ones together with the stored ones. A
 /// stored pipeline replaces a configured one of its name, or follows them all, so it never changes which name
 /// is the default.
@@ -22,9 +24,10 @@ class PipelineCatalog {
   AdminReply remove_pipeline(const std::string& name);
   /// Returns the object Pipeline of openapi.json.
   nlohmann::json describe_pipeline(const PipelineConfig& pipeline) const;
+  /// Call it after the state has adopted the record of a pipeline.
+  void load_pipelines();
 
  private:
-  void load_pipelines();
   /// Throws std::invalid_argument if `replacement`, which is null for none, would break a default or a show.
   void check_replacement(const std::string& name, const PipelineConfig* replacement) const;
   AdminReply store_pipeline(const PipelineConfig& pipeline, const std::string& text);

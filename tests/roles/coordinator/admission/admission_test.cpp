@@ -113,13 +113,15 @@ TEST_F(AdmissionTest, OnlySustainedPressureRefuses) {
 
 TEST_F(AdmissionTest, ExhaustedPoolWithdrawsTheStart) {
   start_cluster(3);
-  edit_report_ = [](ChannelReport& report) {
+  ChannelId id = ChannelId::none;
+  edit_report_ = [&id](ChannelReport& report) {
+    id = report.channel;
     report.is_started = false;
     report.exhausted_pool = Source::audio;
   };
   EXPECT_THAT(expect_error("news").message, HasSubstr("audio processor pool exhausted"));
   simulation_.run_for(100ms);
-  EXPECT_TRUE(get_view().is_incarnation_removed("news", ChannelId{1}));
+  EXPECT_TRUE(get_view().is_incarnation_removed("news", id));
   EXPECT_EQ(get_status()["pools"]["audio"]["reserved_track_count"], 0);
 }
 
@@ -127,9 +129,9 @@ TEST_F(AdmissionTest, StartOnAPausedMergerIsPlacedAgainUnderANewId) {
   start_cluster(4);
   mergers_[1]->host.pause();
   const ChannelId id = start_channel("news", StartRetry::enabled);
-  EXPECT_EQ(id, ChannelId{2});
+  EXPECT_EQ(get_status()["counters"]["withdrawn_start_count"], 1);
   EXPECT_EQ(count_replicas(*mergers_[1]), 0);
-  EXPECT_TRUE(get_view().is_incarnation_removed("news", ChannelId{1}));
+  EXPECT_TRUE(get_view().is_incarnation_removed("news", ChannelId{to_integer(id) - 1}));
 }
 
 TEST_F(AdmissionTest, TooFewMergersIsUnavailableRatherThanARefusal) {

@@ -136,11 +136,11 @@ TEST_F(BroadcastConfigTest, OperatorsSettingsDoNotProlongTheRetention) {
   EXPECT_EQ(get_effective_settings(open_config()), settings);
   end_stream();
   simulation_.run_for(publisher_timeout + 1s);
-  ASSERT_EQ(get_view().get_channels().size(), 1);
-  EXPECT_TRUE(get_entry(get_latest_id()).is_expired);
+  ASSERT_TRUE(get_view().get_channels().empty());
+  EXPECT_EQ(get_operator_settings(get_view(), "news", request.format).settings, settings);
   ASSERT_EQ(execute_request({AdminAction::end_channel, "news"}), AdminOutcome::ok);
   simulation_.run_for(1s);
-  EXPECT_TRUE(get_view().get_channels().empty());
+  EXPECT_TRUE(get_view().get_blocks().empty());
 }
 
 TEST_F(BroadcastConfigTest, ReplacedSettingsDoNotReturnWhenTheirEntryOutlastsTheNextOne) {
@@ -153,9 +153,7 @@ TEST_F(BroadcastConfigTest, ReplacedSettingsDoNotReturnWhenTheirEntryOutlastsThe
     end_stream();
   }
   simulation_.run_for(70s);
-  EXPECT_EQ(
-      get_operator_settings(get_view().find_channel_by_name("news"), request.format).settings.playout_delay,
-      0s);
+  EXPECT_EQ(get_operator_settings(get_view(), "news", request.format).settings.playout_delay, 0s);
   simulation_.run_for(20s);
   EXPECT_TRUE(get_view().get_channels().empty());
 }
@@ -167,6 +165,7 @@ TEST_F(BroadcastConfigTest, CreatedChannelWithoutRestrictionsIsRemoved) {
   end_stream();
   simulation_.run_for(publisher_timeout + 1s);
   EXPECT_TRUE(get_view().get_channels().empty());
+  EXPECT_TRUE(get_view().get_blocks().empty());
 }
 
 TEST_F(BroadcastConfigTest, OperatorsSettingsOutlastAnExpiredBroadcastAndAFailedStart) {
@@ -178,8 +177,7 @@ TEST_F(BroadcastConfigTest, OperatorsSettingsOutlastAnExpiredBroadcastAndAFailed
   edit_report_ = [](ChannelReport& report) { report.is_ended = true; };
   refresh_reports();
   simulation_.run_for(200s);
-  ASSERT_EQ(get_view().get_channels().size(), 1);
-  EXPECT_FALSE(get_entry(get_latest_id()).is_broadcast_running());
+  ASSERT_TRUE(get_view().get_channels().empty());
   edit_report_ = [](ChannelReport& report) { report.is_started = false; };
   ASSERT_TRUE(std::holds_alternative<Error>(open_channel(request)));
   simulation_.run_for(10s);
@@ -201,9 +199,7 @@ TEST_F(BroadcastConfigTest, OnlyAPipelineWithThePrivacyOfThePublishPipelineOutla
     request.pipeline = name;
     ASSERT_EQ(execute_request({AdminAction::create_channel, "news", request}), AdminOutcome::ok);
     end_stream();
-    EXPECT_EQ(
-        get_operator_settings(get_view().find_channel_by_name("news"), request.format).settings.pipeline,
-        expected);
+    EXPECT_EQ(get_operator_settings(get_view(), "news", request.format).settings.pipeline, expected);
   }
 }
 

@@ -353,7 +353,7 @@ TEST_F(EventsTest, MovesOfAllMergersFormOneEventWithTheTimeOfTheFirst) {
   const TrackMove move{
       .channel = start_channel("news"), .from = nodes_.back().entry.id, .reason = "silent", .age = 20s};
   simulation_.run_for(30s);
-  const Duration report_time = get_leader().host.now().time_since_epoch();
+  const Duration report_time = unix_time_ + simulation_.get_time();
   for (TestNode* merger : mergers_) merger->moves.assign(40, move);
   simulation_.run_for(3s);
   replace_leader();

@@ -11,7 +11,7 @@ IntentStore make_store(const char* key = "key") { return {{}, RecordSigner(key)}
 
 std::vector<StoreWrite> take_all_writes(IntentStore& store) {
   std::vector<StoreWrite> writes;
-  while (store.has_changes()) store.take_writes(writes);
+  while (store.has_changes()) store.take_writes(writes, 1);
   return writes;
 }
 
@@ -48,7 +48,7 @@ TEST(IntentStoreTest, WritersWithTheSameTimestampConverge) {
   EXPECT_EQ(left.get_records(), right.get_records());
 }
 
-TEST(IntentStoreTest, ForgedCopiesAreIgnored) {
+TEST(IntentStoreTest, ForgedCopiesHaveNoValidSignature) {
   IntentStore source = make_store();
   source.write_value("show/news", "", 1s);
   const IntentRecord record = source.get_records().at("show/news");
@@ -59,10 +59,10 @@ TEST(IntentStoreTest, ForgedCopiesAreIgnored) {
   for (const auto& edit_copy : edits) {
     IntentRecord copy = record;
     edit_copy(copy);
-    EXPECT_FALSE(make_store().merge_record(copy));
+    EXPECT_FALSE(make_store().has_valid_signature(copy));
   }
-  EXPECT_FALSE(make_store("other").merge_record(record));
-  EXPECT_TRUE(make_store().merge_record(record));
+  EXPECT_FALSE(make_store("other").has_valid_signature(record));
+  EXPECT_TRUE(make_store().has_valid_signature(record));
 }
 
 TEST(IntentStoreTest, StoredRecordsOutlastTheKeyAndTheClock) {
@@ -71,6 +71,9 @@ TEST(IntentStoreTest, StoredRecordsOutlastTheKeyAndTheClock) {
   IntentStore next(take_all_writes(store), RecordSigner("other"));
   EXPECT_EQ(next.get_records(), store.get_records());
   EXPECT_FALSE(next.has_changes());
+  next.renew_signatures();
+  EXPECT_TRUE(next.has_valid_signature(*next.find_value("show/news")));
+  EXPECT_TRUE(next.has_changes());
   next.write_value("show/news", "second", 1s);
   EXPECT_GT(next.find_value("show/news")->timestamp, store.find_value("show/news")->timestamp);
 }

@@ -4,8 +4,8 @@
 #include <gmock/gmock.h>
 
 #include "known_issues/expected_failure.h"
+#include "protocol/peer/copy_messages.h"
 #include "roles/coordinator/control_plane_fixture.h"
-#include "roles/coordinator/metadata/view_signer.h"
 
 namespace tracksplit {
 namespace {
@@ -60,6 +60,31 @@ class RestoreTest : public ControlPlaneTest {
     ASSERT_EQ(execute_request({action, name}), AdminOutcome::ok);
   }
 
+  /// A scripted node of `role` registers with a commit that the store lacks, and sends `report`.
+  void send_forged_report(Role role, const CopyReport& report) {
+    simulation_.run_for(5s);
+    const NodeEntry self{
+        .id = NodeId{99}, .role = role, .name = "forger", .protocol_version = peer_protocol_version};
+    const ViewVersion version{cluster_id_, uint64_t{1} << 61, 7};
+    LinkPool links(
+        simulation_.add_host(fmt::format("forger-{}", simulation_.get_time() / 1us)),
+        Hello{self.id, Role::coordinator},
+        {.on_frame = [](Link&, const Frame&) {},
+         .on_up =
+             [&](Link& link) {
+               link.send(RegisterNode{.node = self, .version = version, .copies = {version.get_commit()}});
+             }},
+        control_timing);
+    Link& link = links.dial_peer(NodeId::none, get_leader().coordinator->get_address());
+    simulation_.run_for(100ms);
+    link.send(report);
+    simulation_.run_for(100ms);
+    links.close_link(link.get_id());
+    heal_partitions();
+  }
+
+  static CopyReport make_forged_allow() { return {.records = {{"revoke/token", uint64_t{1} << 61}}}; }
+
   void set_jitter(int jitter_us) {
     const uint32_t version = get_config(get_view()).parameter_change.version + 1;
     edit_report_ = [version](ChannelReport& report) { report.parameter_result = ParameterResult{version}; };
@@ -71,7 +96,7 @@ class RestoreTest : public ControlPlaneTest {
   }
 
   static const ChannelConfig& get_config(const Directory& view) {
-    return view.get_channels().at(ChannelId{1}).config.value();
+    return view.find_channel_by_name("channel-0")->config.value();
   }
   static const std::string& get_parameters(const Directory& view) {
     return get_config(view).tracks[video_track].stage.parameters;
@@ -82,7 +107,7 @@ class RestoreTest : public ControlPlaneTest {
 /// Only the role of its sender shows whether a view can be trusted.
 class UnsignedRestoreTest : public RestoreTest {
  protected:
-  UnsignedRestoreTest() { view_key_.reset(); }
+  UnsignedRestoreTest() { signing_key_.reset(); }
 };
 
 class IdleSettingsRestoreTest : public RestoreTest {
@@ -93,7 +118,8 @@ class IdleSettingsRestoreTest : public RestoreTest {
     ChannelRequest request = make_request("idle");
     request.playout_delay = 1s;
     ASSERT_EQ(execute_request({AdminAction::create_channel, "idle", request}), AdminOutcome::ok);
-    edit_report_ = [](ChannelReport& report) { report.is_ended = report.channel == ChannelId{1}; };
+    first_id = get_id("idle");
+    edit_report_ = [this](ChannelReport& report) { report.is_ended = report.channel == first_id; };
     refresh_reports();
     simulation_.run_for(5s);
   }
@@ -103,6 +129,8 @@ class IdleSettingsRestoreTest : public RestoreTest {
     wait_for_nodes();
     EXPECT_EQ(get_view().get_channels().at(start_channel("idle")).config.value().request.playout_delay, 1s);
   }
+
+  ChannelId first_id = ChannelId::none;
 };
 
 TEST_F(IdleSettingsRestoreTest, IngestThatReportsLastHasThem) {
@@ -135,18 +163,23 @@ TEST_F(IdleSettingsRestoreTest, MergerThatNeverHeldTheLogHasThemOnItsDiskAndRetu
   for (int zone_index = 1; zone_index < 3; ++zone_index) add_merger(zone_index);
   start_node(*ingest_);
   expect_restored_settings();
-  EXPECT_EQ(new_merger.directory->find_channel(ChannelId{1}), nullptr);
+  EXPECT_EQ(new_merger.directory->find_channel(first_id), nullptr);
 }
 
-TEST_F(IdleSettingsRestoreTest, DISABLED_StartThatWaitsForTheMergersAfterARestoreFromAnEdgeDoesNotDropThem) {
-  add_node({.role = Role::edge});
-  simulation_.run_for(3s);
+TEST_F(IdleSettingsRestoreTest, StartThatWaitsForTheMergersDoesNotDropThem) {
+  execute_command(AdminAction::end_channel, "idle");
+  const MemoryStoreState backup = store_state_;
+  ChannelRequest request = make_request("idle");
+  request.playout_delay = 1s;
+  ASSERT_EQ(execute_request({AdminAction::create_channel, "idle", request}), AdminOutcome::ok);
+  first_id = get_id("idle");
+  refresh_reports();
+  simulation_.run_for(5s);
   kill_node(*ingest_);
   for (TestNode* merger : mergers_) kill_node(*merger);
-  replace_store({});
-  start_node(*ingest_);
-  ASSERT_TRUE(simulation_.run_until([&] { return get_view().find_channel_by_name("idle") != nullptr; }, 20s));
-  ASSERT_FALSE(get_view().find_channel_by_name("idle")->config);
+  replace_store(backup);
+  ingest_ = &add_node({.role = Role::ingest});
+  ASSERT_TRUE(simulation_.run_until([&] { return get_view().is_coordinator_reachable(); }, 20s));
   ingest_->directory->open_channel(make_request("idle"), {}, [](const OpenResult&) {});
   simulation_.run_for(200ms);
   for (TestNode* merger : mergers_) start_node(*merger);
@@ -189,7 +222,7 @@ TEST_F(RestoreTest, MergersThatReturnLaterSupplyTheirConfigs) {
   const MemoryStoreState backup = store_state_;
   set_jitter(77);
   simulation_.run_for(2s);
-  const std::vector<NodeId> holders = get_entry(ChannelId{1}).replicas;
+  const std::vector<NodeId> holders = get_entry(get_id("channel-0")).replicas;
   for (TestNode& node : nodes_) kill_node(node);
   replace_store(backup);
   const auto is_holder = [&](const TestNode* node) {
@@ -223,7 +256,7 @@ TEST_F(UnsignedRestoreTest, MergersThatReturnLaterLiftTheStopsOfABackup) {
   EXPECT_FALSE(get_view().is_blocked(BlockKind::channel, "channel-0"));
 }
 
-TEST_F(UnsignedRestoreTest, DISABLED_RestoreKeepsTheStopsOfABackupIfNoMergerReturns) {
+TEST_F(UnsignedRestoreTest, RestoreKeepsTheStopsOfABackupIfNoMergerReturns) {
   policy_.lost_timeout = 20s;
   execute_command(AdminAction::stop_channel, "channel-0");
   const MemoryStoreState backup = store_state_;
@@ -235,26 +268,21 @@ TEST_F(UnsignedRestoreTest, DISABLED_RestoreKeepsTheStopsOfABackupIfNoMergerRetu
 }
 
 TEST_F(RestoreTest, OldNodesJoinAClusterThatHasStartedAChannelWithoutThem) {
-  const uint64_t old_cluster_id = get_view().get_cluster_id();
+  const std::map<ChannelId, ChannelEntry> old_channels = get_view().get_channels();
   const TestNode* old_ingest = ingest_;
   start_new_nodes_first({});
-  start_channel("news");
-  simulation_.get_network().heal_partitions();
-  simulation_.run_for(10s);
-  ASSERT_EQ(old_ingest->directory->get_cluster_id(), old_cluster_id);
-  ASSERT_EQ(old_ingest->directory->get_channels().size(), 4);
-  // No merger of either cluster is told to delete a log.
-  for (const TestNode* merger : mergers_) {
-    const Directory& view = *merger->directory;
-    const Directory& ingest_view =
-        view.get_cluster_id() == old_cluster_id ? *old_ingest->directory : get_view();
-    ASSERT_EQ(view.get_channels().size(), ingest_view.get_channels().size());
-    for (const auto& [id, channel] : ingest_view.get_channels())
-      ASSERT_EQ(view.get_channels().at(id).name, channel.name);
+  const ChannelId news = start_channel("news");
+  heal_partitions();
+  for (const TestNode* ingest : {old_ingest, &std::as_const(*ingest_)}) {
+    EXPECT_TRUE(ingest->directory->is_coordinator_reachable());
+    EXPECT_NE(ingest->directory->find_channel(news), nullptr);
+    for (const auto& [id, channel] : old_channels)
+      EXPECT_EQ(ingest->directory->get_channels().at(id).config, channel.config);
   }
-  ASSERT_NE(get_view().find_channel_by_name("news"), nullptr);
-  EXPECT_KNOWN_ISSUE(!old_ingest->directory->is_coordinator_reachable()) << "the cluster is split";
-  EXPECT_EQ(get_view().get_cluster_id(), old_cluster_id);
+  for (const TestNode* merger : mergers_) {
+    for (const auto& [id, channel] : get_view().get_channels())
+      EXPECT_FALSE(merger->directory->is_channel_removed(id));
+  }
 }
 
 TEST_F(RestoreTest, EndAndPriorityOfAnOutdatedStoreSurviveTheRestore) {
@@ -355,7 +383,8 @@ TEST_F(RestoreTest, FetchedViewOfABackupRemovesNoLaterChannel) {
   replace_store(backup);
   start_node(stale_merger);
   simulation_.run_for(10s);
-  ASSERT_TRUE(stale_merger.directory->is_channel_removed(id));
+  ASSERT_TRUE(stale_merger.directory->is_coordinator_reachable());
+  ASSERT_EQ(stale_merger.directory->find_channel(id), nullptr);
   for (TestCoordinator& node : coordinators_) simulation_.get_network().partition(node.host, holder.host);
   start_node(holder);
   EXPECT_FALSE(simulation_.run_until([&] { return holder.directory->is_channel_removed(id); }, 10s));
@@ -395,7 +424,7 @@ class DivergedViewTest : public RestoreTest {
     simulation_.run_for(15s);
   }
 
-  /// Each commit to a verified store raises its version by a large step.
+  /// Gives the outdated store more commits than the mergers have seen.
   void overtake_stored_views() {
     for (int count = 0; count < 100; ++count)
       execute_command(AdminAction::revoke_credential, std::to_string(count));
@@ -436,7 +465,10 @@ TEST_F(DivergedViewTest, StoreThatHasOvertakenTheMergersKeepsTheChangesOfBoth) {
   }
   overtake_stored_views();
   start_node(*ingest_);
+  const TestNode* old_ingest = std::exchange(ingest_, &add_node({.role = Role::ingest}));
   simulation_.run_for(5s);
+  // It has seen a revocation that no running merger has.
+  EXPECT_FALSE(old_ingest->directory->is_coordinator_reachable());
   const ChannelId news = start_channel("news");
   replace_store(store_state_);
   simulation_.run_for(10s);
@@ -453,7 +485,7 @@ TEST_F(DivergedViewTest, StoreThatHasOvertakenTheMergersKeepsTheChangesOfBoth) {
 }
 
 TEST_F(DivergedViewTest, MergerWhoseViewAnotherKeyHasSignedIsRefusedAndKeepsItsLogs) {
-  view_key_ = "other";
+  signing_key_ = "other";
   start_outdated_cluster(backup_);
   overtake_stored_views();
   TestNode& holder = get_node(holders_.front());
@@ -477,7 +509,7 @@ TEST_F(DivergedViewTest, MergeKeepsAnAllow) {
   start_outdated_cluster(backup_);
   overtake_stored_views();
   expect_merged_view();
-  EXPECT_KNOWN_ISSUE(is_revoked("allowed")) << "the key is revoked again";
+  EXPECT_FALSE(is_revoked("allowed"));
 }
 
 /// The four mergers keep running behind a partition.
@@ -507,15 +539,14 @@ TEST_F(PartitionedMergersRestoreTest, BackupThatTheyHaveVerifiedRemovesNoLaterCh
   expect_merged_view();
 }
 
-TEST_F(PartitionedMergersRestoreTest, MergerWhoseIncarnationIdWasReusedIsRefusedAndKeepsItsLog) {
+TEST_F(PartitionedMergersRestoreTest, BackupThatTheyHaveVerifiedReusesNoIncarnationId) {
   verify_backup();
-  start_node(*ingest_);
+  ingest_ = &add_node({.role = Role::ingest});
   simulation_.run_for(5s);
-  ASSERT_EQ(start_channel("news"), show_);
-  TestNode& holder = get_node(holders_.front());
-  start_node(holder);
-  EXPECT_FALSE(simulation_.run_until([&] { return holder.directory->find_channel(show_) != nullptr; }, 10s));
-  EXPECT_FALSE(holder.directory->is_channel_removed(show_));
+  const ChannelId news = start_channel("news");
+  EXPECT_GT(news, show_);
+  expect_merged_view();
+  EXPECT_EQ(get_entry(news).name, "news");
 }
 
 TEST_F(RestoreTest, BackupFromAnOutageOfTheMergersDoesNotOvertakeThem) {
@@ -557,7 +588,7 @@ TEST_F(RestoreTest, ChannelThatLacksLaterOperatorSettingsSurvivesTheRestore) {
   const ChannelId show = start_channel("show");
   heal_partitions();
   ASSERT_EQ(get_entry(start_channel("show")).config.value().request.playout_delay, 1s);
-  EXPECT_KNOWN_ISSUE(get_view().find_channel(show) == nullptr) << "the restore has removed the channel";
+  EXPECT_EQ(get_entry(show).state, ChannelState::stopping);
 }
 
 TEST_F(RestoreTest, KeyThatAnOutdatedStoreReportsAsNotBlockedIsAllowed) {
@@ -593,10 +624,12 @@ TEST_F(RestoreTest, NodeThatIsCutOffRefusesARevokedToken) {
 }
 
 TEST_F(RestoreTest, NewIdExceedsThatOfEveryStoredReplica) {
-  mergers_[0]->highest_channel_id = ChannelId{40};
+  const ChannelId id{uint64_t{1} << 52};
+  mergers_[0]->replica_ids = {id};
   restart_node(*mergers_[0]);
   heal_partitions();
-  EXPECT_EQ(start_channel("news"), ChannelId{41});
+  EXPECT_EQ(to_integer(start_channel("news")), to_integer(id) + 1);
+  EXPECT_FALSE(mergers_[0]->directory->is_channel_removed(id));
 }
 
 TEST_F(RestoreTest, CommandsDuringAPartitionNeitherHideARollbackNorAreLost) {
@@ -650,8 +683,7 @@ TEST_F(RestoreTest, BackupWithoutMergersUndoesNoAllow) {
     EXPECT_FALSE(get_view().is_blocked(BlockKind::channel, get_entry(show).name));
   }
   EXPECT_FALSE(is_revoked("token"));
-  for (const AccessBlock& block : get_view().get_blocks())
-    EXPECT_THAT(block.kind, testing::AnyOf(BlockKind::edit_epoch, BlockKind::branch_end));
+  EXPECT_TRUE(get_view().get_blocks().empty());
 }
 
 TEST_F(RestoreTest, EditsOfAnEarlierCoordinatorOverrideOnlyTheirOwnBlocks) {
@@ -672,39 +704,21 @@ TEST_F(RestoreTest, EditsOfAnEarlierCoordinatorOverrideOnlyTheirOwnBlocks) {
   EXPECT_TRUE(is_revoked("revoked-again"));
 }
 
-TEST_F(RestoreTest, OnlyAMajorityOfRestartedMergersReplacesAnotherCluster) {
-  const uint64_t old_cluster_id = get_view().get_cluster_id();
-  TestNode& old_edge = add_node({.role = Role::edge});
-  wait_for_nodes();
-  simulation_.run_for(2s);
-  partition_nodes_from_coordinators();
+TEST_F(RestoreTest, NodesOfAnotherClusterAreRefusedAndKeepTheirs) {
+  execute_command(AdminAction::revoke_credential, "token");
+  const uint64_t old_cluster_id = cluster_id_++;
   replace_store({});
   const TestNode& new_edge = add_node({.role = Role::edge});
-  simulation_.run_for(10s);
-  const uint64_t new_cluster_id = new_edge.directory->get_cluster_id();
-  ASSERT_NE(new_cluster_id, 0);
-  ASSERT_NE(new_cluster_id, old_cluster_id);
-
-  // Each node fetches the old view from a merger, as after a restart with other coordinator addresses.
-  std::set<const TestNode*> moved_nodes{&new_edge};
-  const auto move_node = [&](TestNode& node) {
-    restart_node(node);
-    moved_nodes.insert(&node);
-    simulation_.get_network().heal_partitions();
-    for (TestCoordinator& coordinator : coordinators_) {
-      for (TestNode& other : nodes_) {
-        if (!moved_nodes.contains(&other)) simulation_.get_network().partition(coordinator.host, other.host);
-      }
-    }
+  for (TestNode* node : {edge_, mergers_[0], mergers_[1], mergers_[2], mergers_[3]}) {
+    restart_node(*node);
     simulation_.run_for(15s);
-    EXPECT_EQ(node.directory->get_cluster_id(), old_cluster_id);
-  };
-  for (TestNode* node : {&old_edge, mergers_[0], mergers_[1], mergers_[2]}) {
-    move_node(*node);
-    ASSERT_EQ(new_edge.directory->get_cluster_id(), new_cluster_id);
+    EXPECT_EQ(node->directory->get_cluster_id(), old_cluster_id);
+    EXPECT_FALSE(node->directory->is_coordinator_reachable());
   }
-  move_node(*mergers_[3]);
-  EXPECT_EQ(new_edge.directory->get_cluster_id(), old_cluster_id);
+  EXPECT_EQ(new_edge.directory->get_cluster_id(), cluster_id_);
+  EXPECT_EQ(new_edge.directory->get_nodes().size(), 1);
+  EXPECT_TRUE(new_edge.directory->get_blocks().empty());
+  EXPECT_EQ(get_view().get_channels().size(), 4);
 }
 
 TEST_F(RestoreTest, NewNodesThatRegisterFirstJoinTheRestoredCluster) {
@@ -727,35 +741,14 @@ TEST_F(RestoreTest, NewNodesThatRegisterFirstJoinTheRestoredCluster) {
   EXPECT_EQ(new_edge.directory->get_channels().size(), 4);
 }
 
-TEST_F(UnsignedRestoreTest, ViewOfAnEdgeUndoesNoRevocation) {
+TEST_F(UnsignedRestoreTest, ReportOfAnEdgeUndoesNoRevocation) {
   execute_command(AdminAction::revoke_credential, "token");
-  ViewVersion version{get_view().get_cluster_id(), uint64_t{1} << 40};
-  const NodeEntry self{.id = NodeId{99}, .role = Role::edge, .name = "wrong-edge"};
-  LinkPool links(simulation_.add_host(self.name), Hello{self.id, Role::coordinator},
-                 {.on_frame =
-                      [&](Link& link, const Frame& frame) {
-                        if (frame.type == FetchView::type)
-                          link.send(DirectoryUpdate{.version = version, .is_snapshot = true});
-                      },
-                  .on_up =
-                      [&](Link& link) {
-                        link.send(RegisterNode{self, version, true});
-                      }},
-                 control_timing);
-  const auto offer_view = [&](ViewVersion offered_version) {
-    version = offered_version;
-    const LinkId link = links.dial_peer(NodeId::none, get_leader().coordinator->get_address()).get_id();
-    simulation_.run_for(100ms);
-    links.close_link(link);
-    heal_partitions();
+  for (const bool are_nodes_away : {false, true}) {
+    if (are_nodes_away) partition_nodes_from_coordinators();
+    send_forged_report(Role::edge, make_forged_allow());
     EXPECT_TRUE(is_revoked("token"));
-  };
-  offer_view(version);
-  EXPECT_EQ(get_view().get_channels().size(), 4);
-  // Most mergers are away, so the coordinator cannot tell that its store is current.
-  partition_nodes_from_coordinators();
-  simulation_.run_for(5s);
-  offer_view({version.cluster_id, 2 * version.number});
+    EXPECT_EQ(get_view().get_channels().size(), 4);
+  }
 }
 
 TEST_F(RestoreTest, RestoreTakesTheNewestCopyOfAConfig) {
@@ -779,7 +772,7 @@ TEST_F(RestoreTest, RestoreTakesTheNewestCopyOfAConfig) {
 TEST_F(RestoreTest, RestartedNodesFetchTheNewestConfigsWithoutACoordinator) {
   set_jitter(11);
   simulation_.run_for(2s);
-  TestNode& merger = get_node(get_entry(ChannelId{1}).replicas.back());
+  TestNode& merger = get_node(get_entry(get_id("channel-0")).replicas.back());
   kill_node(merger);
   simulation_.run_for(100ms);
   set_jitter(77);
@@ -825,29 +818,6 @@ class ViewTrustTest : public RestoreTest {
 
   void start_remaining_mergers() {
     for (TestNode* merger : std::span(mergers_).subspan(4)) start_node(*merger);
-  }
-
-  /// While no node reaches the coordinators, a scripted node of `role` offers `view` with a higher version.
-  void offer_forged_view(Role role, DirectoryUpdate view) {
-    view.version = {get_view().get_cluster_id(), uint64_t{1} << 40};
-    view.is_snapshot = true;
-    partition_nodes_from_coordinators();
-    simulation_.run_for(5s);
-    const NodeEntry self{.id = NodeId{99}, .role = role, .name = "forger"};
-    LinkPool links(simulation_.add_host(self.name), Hello{self.id, Role::coordinator},
-                   {.on_frame =
-                        [&](Link& link, const Frame& frame) {
-                          if (frame.type == FetchView::type) link.send(view);
-                        },
-                    .on_up =
-                        [&](Link& link) {
-                          link.send(RegisterNode{self, view.version, true});
-                        }},
-                   control_timing);
-    const LinkId link = links.dial_peer(NodeId::none, get_leader().coordinator->get_address()).get_id();
-    simulation_.run_for(100ms);
-    links.close_link(link);
-    heal_partitions();
   }
 
   bool is_stopped() const { return get_view().is_blocked(BlockKind::channel, "channel-0"); }
@@ -899,37 +869,46 @@ TEST_F(ViewTrustTest, FailoverDoesNotLetMergersWithEmptyDisksVerifyABackup) {
   EXPECT_EQ(get_view().get_channels().size(), 4);
 }
 
-TEST_F(ViewTrustTest, ForgedViewOfAMergerUndoesNoRevocation) {
+TEST_F(ViewTrustTest, ForgedRecordOfAMergerUndoesNoRevocation) {
   execute_command(AdminAction::revoke_credential, "token");
-  // A coordinator keeps the blocks that it has added itself.
   restart_coordinators();
-  ASSERT_TRUE(is_revoked("token"));
-  offer_forged_view(Role::merger, {});
+  partition_nodes_from_coordinators();
+  send_forged_report(Role::merger, make_forged_allow());
+  EXPECT_TRUE(is_revoked("token"));
+  EXPECT_EQ(get_view().get_channels().size(), 4);
+  EXPECT_EQ(get_status()["counters"]["rejected_registration_count"], 1);
+}
+
+TEST_F(ViewTrustTest, EmptyReportOfAMergerUndoesNoRevocationWithoutAKey) {
+  execute_command(AdminAction::revoke_credential, "token");
+  signing_key_.reset();
+  restart_coordinators();
+  partition_nodes_from_coordinators();
+  send_forged_report(Role::merger, {.mergers = {NodeId{99}}});
   EXPECT_TRUE(is_revoked("token"));
   EXPECT_EQ(get_view().get_channels().size(), 4);
 }
 
-TEST_F(ViewTrustTest, ForgedViewOfAMergerUndoesNoRevocationWithoutAKey) {
-  execute_command(AdminAction::revoke_credential, "token");
-  view_key_.reset();
-  restart_coordinators();
-  ASSERT_TRUE(is_revoked("token"));
-  offer_forged_view(Role::merger, {});
-  EXPECT_KNOWN_ISSUE(!is_revoked("token")) << "an unsigned view is believed";
-  EXPECT_EQ(get_view().get_channels().size(), 4);
-}
-
-TEST_F(ViewTrustTest, ForgedViewOfAnEdgeAddsNoNode) {
-  const NodeEntry forged_node{.id = NodeId{98}, .role = Role::edge, .name = "forged"};
-  offer_forged_view(Role::edge, {.nodes = {forged_node}});
-  EXPECT_EQ(get_view().find_node(forged_node.id), nullptr);
-  EXPECT_EQ(get_view().get_channels().size(), 4);
+TEST_F(ViewTrustTest, ForgedEntryAddsNoNodeAndChangesNoConfig) {
+  const ChannelEntry original = get_entry(get_id("channel-0"));
+  const NodeEntry forged_node{.id = NodeId{98}, .role = Role::merger, .name = "forged"};
+  CopiedEntry entry{original, {forged_node}};
+  entry.channel.replicas = {forged_node.id};
+  entry.channel.placement_version += 10;
+  entry.channel.config->revision += 10;
+  entry.channel.config->tracks.clear();
+  for (const Role role : {Role::edge, Role::merger}) {
+    send_forged_report(role, {.channels = {{original.id, original.revision + 1, encode_to_bytes(entry)}}});
+    if (role == Role::edge) execute_command(AdminAction::remove_node, "forger");
+    EXPECT_EQ(get_view().find_node(forged_node.id), nullptr);
+    EXPECT_EQ(get_entry(original.id), original);
+  }
 }
 
 TEST_F(RestoreTest, BackupIsRepairedAfterTheKeyHasChanged) {
   for (const bool is_key_in_use : {true, false}) {
     const MemoryStoreState backup = store_state_;
-    view_key_ = view_key_.value() + "-new";
+    signing_key_ = signing_key_.value() + "-new";
     if (is_key_in_use) restart_coordinators();
     const std::string token = fmt::format("token-{}", is_key_in_use);
     execute_command(AdminAction::revoke_credential, token);
@@ -940,34 +919,6 @@ TEST_F(RestoreTest, BackupIsRepairedAfterTheKeyHasChanged) {
     heal_partitions();
     EXPECT_TRUE(is_revoked(token));
   }
-}
-
-TEST(ViewSignerTest, SignatureCoversEverythingButConfigs) {
-  DirectoryUpdate snapshot{.version = {1, 2},
-                           .is_snapshot = true,
-                           .nodes = {{.id = NodeId{1}}},
-                           .channels = {{.id = ChannelId{1}, .config = ChannelConfig{}}},
-                           .blocks = {{BlockKind::credential, "token"}}};
-  ViewSigner signer("key");
-  snapshot.signature = signer.sign_update(snapshot, {snapshot.blocks.front()});
-  const auto is_valid_after = [&](const auto& edit_view) {
-    DirectoryUpdate view = snapshot;
-    edit_view(view);
-    return signer.has_valid_signature(view);
-  };
-  EXPECT_TRUE(is_valid_after([](auto& view) { view.channels[0].config.reset(); }));
-  EXPECT_FALSE(is_valid_after([](auto& view) { ++view.version.number; }));
-  EXPECT_FALSE(is_valid_after([](auto& view) { view.next_channel_id = ChannelId{9}; }));
-  EXPECT_FALSE(is_valid_after([](auto& view) { view.nodes[0].peer_address = "other:1"; }));
-  EXPECT_FALSE(is_valid_after([](auto& view) { view.channels[0].is_stopped = true; }));
-  EXPECT_FALSE(is_valid_after([](auto& view) { view.blocks.clear(); }));
-  EXPECT_FALSE(is_valid_after([](auto& view) {
-    view.nodes.push_back({.id = NodeId{2}});
-    view.removed_nodes = {NodeId{2}};
-  }));
-  EXPECT_FALSE(ViewSigner("other").has_valid_signature(snapshot));
-  snapshot.signature.clear();
-  EXPECT_FALSE(ViewSigner(std::nullopt).has_valid_signature(snapshot));
 }
 
 TEST(AdoptParametersTest, OlderCopyChangesNothing) {

@@ -26,12 +26,12 @@ TEST_F(NodeRegistryTest, ClusterVersionRisesWithTheLastUpgradedNodeAndThenRefuse
   EXPECT_EQ(state.get_cluster_version(), peer_protocol_version);
 
   ASSERT_EQ(register_edge(2, next_version), std::nullopt);
-  state.take_changes(100, 1000);
+  state.take_changes({}, 100, 1000);
   state.raise_cluster_version(peer_protocol_version);
   EXPECT_FALSE(state.has_changes());
   state.raise_cluster_version(next_version);
   ASSERT_TRUE(state.has_changes());
-  const DirectoryUpdate update = state.take_changes(100, 1000);
+  const DirectoryUpdate update = state.take_changes({}, 100, 1000).directory;
   EXPECT_EQ(update.cluster_version, next_version);
   EXPECT_NE(register_edge(3, peer_protocol_version).value_or("").find("upgrade"), std::string::npos);
   EXPECT_THROW(decode_store_entries(encode_store_writes(update)), std::runtime_error);

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "roles/coordinator/control_plane_fixture.h"
 #include "roles/coordinator/placement/replica_mover.h"
 
@@ -238,14 +240,14 @@ TEST_F(PlacementTest, FormerMemberKeepsItsCopyUntilTwoVotersHoldTheHistory) {
   start_with_channels(4, 1);
   uint8_t complete_voter_count = 1;
   edit_report_ = [&](ChannelReport& report) { report.complete_voter_count = complete_voter_count; };
-  const NodeId leaving = get_entry(ChannelId{1}).replicas.back();
+  const NodeId leaving = get_entry(get_id("channel-0")).replicas.back();
   get_node(leaving).directory->announce_drain();
   simulation_.run_for(5s);
-  EXPECT_EQ(get_entry(ChannelId{1}).retiring, std::vector{leaving});
+  EXPECT_EQ(get_entry(get_id("channel-0")).retiring, std::vector{leaving});
   complete_voter_count = 2;
   refresh_reports();
   simulation_.run_for(1s);
-  EXPECT_TRUE(get_entry(ChannelId{1}).retiring.empty());
+  EXPECT_TRUE(get_entry(get_id("channel-0")).retiring.empty());
 }
 
 TEST_F(PlacementTest, IneligibleMergerLosesItsLeadershipsAndWithASpareItsReplicas) {
@@ -272,7 +274,7 @@ TEST_F(PlacementTest, IneligibleMergerLosesItsLeadershipsAndWithASpareItsReplica
 
 TEST_F(PlacementTest, VoterThatLagsForTheRepairDelayIsReplacedAlthoughItIsConnected) {
   start_with_channels(4, 1);
-  const NodeId lagging = get_entry(ChannelId{1}).replicas.back();
+  const NodeId lagging = get_entry(get_id("channel-0")).replicas.back();
   edit_report_ = [&](ChannelReport& report) { report.lagging_voter = lagging; };
   refresh_reports();
   simulation_.run_for(policy_.repair_delay - 500ms);
@@ -283,7 +285,7 @@ TEST_F(PlacementTest, VoterThatLagsForTheRepairDelayIsReplacedAlthoughItIsConnec
 
 TEST_F(PlacementTest, FailedTargetOfAnUnsettledMoveIsReplaced) {
   start_with_channels(5, 1);
-  const ChannelId id{1};
+  const ChannelId id = get_id("channel-0");
   block_settling();
   const NodeId first = get_entry(id).replicas.back();
   kill_node(get_node(first));
@@ -297,11 +299,11 @@ TEST_F(PlacementTest, FailedTargetOfAnUnsettledMoveIsReplaced) {
 
 TEST_F(PlacementTest, ChannelWithoutQuorumKeepsItsMembers) {
   start_with_channels(6, 1);
-  const ChannelEntry before = get_entry(ChannelId{1});
+  const ChannelEntry before = get_entry(get_id("channel-0"));
   kill_node(get_node(before.replicas[1]));
   kill_node(get_node(before.replicas[2]));
   simulation_.run_for(60s);
-  EXPECT_EQ(get_entry(ChannelId{1}), before);
+  EXPECT_EQ(get_entry(get_id("channel-0")), before);
 }
 
 TEST_F(PlacementTest, NewIdUnderTheSameNameMakesTheOldMergerLost) {

@@ -11,15 +11,18 @@ using testing::HasSubstr;
 constexpr const char* shop_show = R"({"languages": ["es"], "playout_delay_ms": 3000, "priority": 7,
     "blur": "off", "glossary": ["AquaPure"], "parameters": {"video": {"overlay_text": "29,99"}}})";
 
-TEST_F(ShowTest, ReservesNothingAndReachesNoNodeUntilItsPublisherArrives) {
-  const json version = get_status()["gauges"]["directory_version"];
+TEST_F(ShowTest, ReservesNothingAndChangesNoViewUntilItsPublisherArrives) {
+  const auto update_count = std::make_shared<int>(0);
+  simulation_.get_network().add_frame_observer(
+      [=](const SimulatedRuntime&, const SimulatedRuntime&, const Frame& frame) {
+        *update_count += frame.type == DirectoryUpdate::type ? 1 : 0;
+      });
   const AdminResult result = put_show("shop", shop_show);
   ASSERT_EQ(result.outcome, AdminOutcome::ok) << result.body;
   EXPECT_EQ(result.body["pipeline"], "media");
   EXPECT_EQ(result.body["state"], "idle");
   simulation_.run_for(2min);
-  ASSERT_TRUE(version.is_number());
-  EXPECT_EQ(get_status()["gauges"]["directory_version"], version);
+  EXPECT_EQ(*update_count, 0);
   EXPECT_EQ(get_status()["pools"]["video"]["reserved_track_count"], 0);
   EXPECT_EQ(get_show("shop").body, result.body);
   EXPECT_EQ(put_show("shop", result.body.dump()).body, result.body);

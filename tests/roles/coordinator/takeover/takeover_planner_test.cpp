@@ -175,7 +175,7 @@ TEST_F(TakeoverPlannerTest, PendingTakeoverOutlastsTheCoordinator) {
 TEST_F(TakeoverPlannerTest, StoredForkThatHadNotStartedYieldsToItsPreviousLog) {
   start_with_channel(6);
   ChannelEntry fork = get_entry(id);
-  fork.id = ChannelId{5};
+  fork.id = ChannelId{to_integer(id) + 4};
   fork.state = ChannelState::starting;
   const StoreWrite write = encode_store_writes({.channels = {fork}}).back();
   store_state_.entries[write.key] = write.value;
