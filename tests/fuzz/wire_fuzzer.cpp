@@ -11,6 +11,7 @@
 #include "protocol/peer/channel_rank.h"
 #include "protocol/peer/control_messages.h"
 #include "protocol/peer/cue_messages.h"
+#include "protocol/peer/early_release_messages.h"
 #include "protocol/peer/holder_messages.h"
 #include "protocol/peer/lease_messages.h"
 #include "protocol/peer/link_messages.h"
@@ -77,7 +78,8 @@ constexpr auto all_message_checks = message_checks<
     CheckStage, CheckStageReply, ReportActivity, RepeatActivity, ReportUnreachable, EventQuery, EventPage,
     WatchNames, WatchConfirmed, FetchName, NameEntries, ViewBuckets, MergerChannels, BundleCues,
     TimelineUpdate, PublishCue, PublishCueOutcome, PublishKeptCue, SubmitCue, InputCue, InputCueOutcome,
-    ReplayCues, PayloadRequest, PayloadReply, VideoReferences, ReadHolder, PublishSeal, LogEntry>;
+    ReplayCues, PayloadRequest, PayloadReply, VideoReferences, ReadHolder, PublishSeal, RequestEarlyRelease,
+    ReleaseCondition, EntriesCommitted, EntriesSynced, LogEntry>;
 
 /// Returns the frames of `stream`, encoded again, and the text of the error that ended it.
 std::string split_stream(const Bytes& stream, size_t read_size) {

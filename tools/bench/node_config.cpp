@@ -47,6 +47,8 @@ std::string make_node_config(const Scenario& scenario, const std::string& base_p
   get_section(config, "cluster").insert_or_assign("retention_s", to_seconds(scenario.cluster.retention));
   if (const auto count = scenario.cluster.payload_copy_count)
     get_section(config, "cluster").insert_or_assign("payload_copies", *count);
+  if (const auto count = scenario.cluster.early_release_viewer_count)
+    get_section(config, "edge").insert_or_assign("early_release_viewer_count", *count);
   if (scenario.cluster.edge_write_interval > 0us) {
     get_section(config, "edge")
         .insert_or_assign("write_interval_ms", to_milliseconds(scenario.cluster.edge_write_interval));

@@ -57,6 +57,7 @@ void read_cluster(const ConfigTable& table, ClusterSpec& cluster) {
   read_optional(table, "processor_cores", cluster.processor_cores, 1, 1024);
   read_optional(table, "video_tracks_per_node", cluster.tracks_per_node.video, 1, 1'000'000);
   read_optional(table, "audio_tracks_per_node", cluster.tracks_per_node.audio, 1, 1'000'000);
+  read_optional(table, "early_release_viewer_count", cluster.early_release_viewer_count, 0, 1'000'000);
   table.read("edge_write_interval_ms", cluster.edge_write_interval, 0us, 500ms);
   read_mebibytes(table, "merger_disk_mib", cluster.merger_disk_size, 1);
 }

@@ -25,6 +25,7 @@ struct ClusterSpec {
   std::optional<uint32_t> processor_cores;
   PerSource<std::optional<uint32_t>> tracks_per_node;
   Duration edge_write_interval{};
+  std::optional<uint32_t> early_release_viewer_count;
   /// In bytes; zero leaves the size of the real disk.
   uint64_t merger_disk_size = 0;
 

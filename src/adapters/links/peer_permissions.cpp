@@ -5,6 +5,7 @@
 #include "base/net/frame_splitter.h"
 #include "protocol/peer/control_messages.h"
 #include "protocol/peer/cue_messages.h"
+#include "protocol/peer/early_release_messages.h"
 #include "protocol/peer/export_messages.h"
 #include "protocol/peer/holder_messages.h"
 #include "protocol/peer/lease_messages.h"
@@ -39,6 +40,7 @@ bool may_send(Role role, MessageType type) {
     case PayloadReply::type:
       return role == Role::ingest;
     case Subscribe::type:
+    case RequestEarlyRelease::type:
     case ReadHolder::type:
     case ReportExports::type:
     case FindRecording::type:

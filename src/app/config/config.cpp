@@ -81,6 +81,7 @@ void read_event_loops(const ConfigTable& root, std::map<Role, EventLoopOptions>&
 
 void read_edge(const ConfigTable& table, EdgeOptions& options) {
   table.read("max_viewer_count", options.max_viewer_count, 1);
+  table.read("early_release_viewer_count", options.early_release_viewer_count);
   table.read("write_interval_ms", options.write_interval, 0us, max_write_interval);
   table.read("max_adaptive_write_interval_ms", options.max_adaptive_write_interval, 0us,
              adaptive_write_interval_limit);

@@ -50,6 +50,17 @@ std::vector<NodeId> Leadership::list_backfilling_voters() const {
   return voters;
 }
 
+std::vector<NodeId> Leadership::list_commit_partners() const {
+  const Membership& membership = log_.get_membership();
+  std::vector<NodeId> partners = membership.voters;
+  std::erase_if(partners, [&](NodeId partner) {
+    return partner == environment_.self || !environment_.is_quorum(membership, [&](NodeId node) {
+      return node == environment_.self || node == partner;
+    });
+  });
+  return partners;
+}
+
 NodeId Leadership::find_lagging_voter() const {
   NodeId lagging = NodeId::none;
   for (const NodeId node : log_.get_membership().voters) {

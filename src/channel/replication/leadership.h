@@ -23,6 +23,8 @@ class Leadership {
   size_t count_complete_voters() const;
   /// The followers that are caught up, but lack history: they still fetch it, or are standbys.
   std::vector<NodeId> list_backfilling_voters() const;
+  /// The followers with any of which this leader commits an entry of its term that it has synced itself.
+  std::vector<NodeId> list_commit_partners() const;
   /// Returns none if several lag, because the leader itself is then the likely cause.
   NodeId find_lagging_voter() const;
 

@@ -56,6 +56,9 @@ struct EdgeOptions {
   /// For the HTTP port. At 1% loss and a round trip of 160 ms, CUBIC carries about 1 Mbit/s
   /// (journal/player.md).
   TransportOptions http_transport{.max_unsent_size = transport.max_unsent_size, .congestion_control = "bbr"};
+  /// From this many viewers of a channel on, also through relays, its bundles take one hop less and the edge
+  /// gets two more messages for each. Zero disables that (journal/early-release.md).
+  uint32_t early_release_viewer_count = 20;
   /// How long bundles stay cached after their release, and so how far a viewer may fall behind.
   Duration cache_duration = 4s;
   /// The limit on concurrent subscriptions for cursors that are older than the cache.

@@ -127,6 +127,19 @@ FeedPool::Statistics FeedPool::get_statistics() const {
   return result;
 }
 
+template <class Message>
+void FeedPool::forward_message(Route& route, const Message& message) {
+  if constexpr (std::is_same_v<Message, EncodedVideoPart>) {
+    std::optional<BundleArrival> arrival;
+    if (message.arrival)
+      arrival = receive_arrival(clocks_, *message.arrival, runtime_.read_clocks().monotonic_time);
+    route.feed->handle_message(message, arrival);
+  } else {
+    route.feed->handle_message(message);
+  }
+  if (!route.feed->is_incomplete()) close_subscription(route);
+}
+
 bool FeedPool::handle_frame(Link& link, const Frame& frame) {
   const auto handle_message = [&]<class Message>(const Message& message) {
     Route* route = find_route(link, message.stream);
@@ -143,20 +156,42 @@ bool FeedPool::handle_frame(Link& link, const Frame& frame) {
         if (!accept_generation(*route, message)) return;
         route->relay_accept_deadline.reset();
       }
-      if constexpr (std::is_same_v<Message, EncodedVideoPart>) {
-        std::optional<BundleArrival> arrival;
-        if (message.arrival)
-          arrival = receive_arrival(clocks_, *message.arrival, runtime_.read_clocks().monotonic_time);
-        route->feed->handle_message(message, arrival);
-      } else {
-        route->feed->handle_message(message);
+      if constexpr (std::is_constructible_v<ReleaseGate::Part, Message>) {
+        if (route->gate != nullptr && route->gate->is_closed()) return route->gate->hold_part(message);
       }
-      if (!route->feed->is_incomplete()) close_subscription(*route);
+      forward_message(*route, message);
     }
   };
   return dispatch_frame<EncodedAudioPart, EncodedVideoPart, SubscribeAccepted, OutputSuspension, OutputEnded,
                         VideoReferences, CloseStream>(frame, handle_message) ||
-         leaders_.handle_frame(link, frame);
+         handle_release_frame(link, frame) || leaders_.handle_frame(link, frame);
+}
+
+bool FeedPool::handle_release_frame(const Link& link, const Frame& frame) {
+  const auto handle_leader_message = [&](const auto& message) {
+    Route* route = find_route(link, message.stream);
+    if (route == nullptr) return;
+    if (route->gate == nullptr) throw ProtocolError("received an early release without a request");
+    route->gate->handle_message(message);
+    release_held_parts(*route);
+  };
+  const auto handle_sync = [&](const EntriesSynced& message) {
+    Route* route = find_live_route(message.channel);
+    if (route == nullptr || route->gate == nullptr) return;
+    route->gate->handle_message(link.get_peer(), message);
+    release_held_parts(*route);
+  };
+  return dispatch_frame<ReleaseCondition, EntriesCommitted>(frame, handle_leader_message) ||
+         dispatch_frame<EntriesSynced>(frame, handle_sync);
+}
+
+void FeedPool::release_held_parts(Route& route) {
+  // A part can close the subscription, and with it the gate.
+  while (route.gate != nullptr && route.link != LinkId::none) {
+    const std::optional<ReleaseGate::Part> part = route.gate->take_part();
+    if (!part) return;
+    std::visit([&](const auto& message) { forward_message(route, message); }, *part);
+  }
 }
 
 void FeedPool::handle_link_up(Link& link) {
@@ -282,6 +317,7 @@ void FeedPool::open_subscription(Route& route, Link& link) {
   if (const ChannelEntry* channel = directory_.find_channel(route.feed->get_channel()))
     route.generation_term = channel->get_generation_term();
   route.reported_viewer_count = 0;
+  route.gate = nullptr;
   ++counters_.subscription_count;
   Subscribe subscription = route.feed->make_subscription(route.serial);
   if (route.relay != NodeId::none) subscription.channel_name = route.channel_name;
@@ -431,6 +467,18 @@ void FeedPool::report_audience(Route& route) {
   if (link != nullptr && std::exchange(route.reported_viewer_count, viewer_count) != viewer_count) {
     link->send(ReportAudience{{route.feed->get_channel(), route.serial}, viewer_count});
   }
+  if (options_.early_release_viewer_count != 0 && viewer_count >= options_.early_release_viewer_count)
+    request_early_release(route);
+}
+
+void FeedPool::request_early_release(Route& route) {
+  const BundleCache* cache = route.feed->get_cache();
+  if (route.link == LinkId::none || !route.is_tracking_leader || cache == nullptr ||
+      cache->get_schedule().has_delay())
+    return;
+  if (route.gate == nullptr) route.gate = std::make_unique<ReleaseGate>();
+  const StreamKey stream{route.feed->get_channel(), route.serial};
+  for (Link* link : leaders_.list_member_links(stream.channel)) link->send(RequestEarlyRelease{stream});
 }
 
 void FeedPool::maintain_relay(Route& route) {

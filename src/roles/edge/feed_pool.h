@@ -9,6 +9,7 @@
 #include "roles/edge/feed.h"
 #include "roles/edge/holder_sequence.h"
 #include "roles/edge/relay_probe.h"
+#include "roles/edge/release_gate.h"
 
 namespace tracksplit {
 
@@ -80,6 +81,8 @@ class FeedPool {
     /// ChannelEntry::get_generation_term() when the last subscription was opened.
     Term generation_term{};
     uint32_t reported_viewer_count = 0;
+    /// Set once the subscription has asked for an early release.
+    std::unique_ptr<ReleaseGate> gate;
     // Observed times.
     Instant next_audience_report_time;
     std::optional<Instant> relay_accept_deadline;
@@ -134,6 +137,12 @@ class FeedPool {
   void maintain_feeds();
   void discard_feed_if_stale(Route& route);
   void report_audience(Route& route);
+  void request_early_release(Route& route);
+  bool handle_release_frame(const Link& link, const Frame& frame);
+  /// Passes a message of the route's subscription on to its feed.
+  template <class Message>
+  void forward_message(Route& route, const Message& message);
+  void release_held_parts(Route& route);
   void maintain_relay(Route& route);
   /// The directory has a takeover that is later than the feed's subscription.
   bool has_missed_takeover(const Route& route) const;

@@ -149,6 +149,12 @@ void ChannelLeader::publish_committed() {
   const bool awaits_first_units = !state_.get_input().find_last_timestamp() && input_.is_replay_pending();
   outputs_.defer_joins(awaits_first_units || commit_index < replay_end_.index, replay_end_.join_bundle);
   outputs_.publish(commit_index);
+  if (const LogIndex synced_index = replica_.get_log().get_synced_index();
+      synced_index > commit_index && outputs_.has_early_subscriber(runtime_.now())) {
+    outputs_.publish_early({.term = replica_.get_term(),
+                            .index = synced_index,
+                            .followers = replica_.get_leadership().list_commit_partners()});
+  }
   outputs_.announce_suspension(state_.get_input().suspension_reason);
 }
 

@@ -78,6 +78,12 @@ void HostedChannel::relay_clocks(NodeId peer) {
     link->send(RelayedClocks{replica_context_.clocks.list_readings(config.retention + delay)});
 }
 
+void HostedChannel::allow_early_release(const Link& link, const StreamKey& stream) {
+  driver_.add_sync_watcher(link.get_id());
+  if (leader_ != nullptr)
+    leader_->get_outputs().allow_early_release(link, stream, replica_context_.runtime.now());
+}
+
 void HostedChannel::handle_peer_down(NodeId peer) {
   driver_.run_step([&] { replica_.handle_link_down(peer); });
 }
@@ -169,6 +175,8 @@ HostedChannel::FlushResult HostedChannel::flush() {
   if (leader_ != nullptr) {
     result.batch_time = std::min(result.batch_time, leader_->get_lease_table().get_batch_time());
     leader_->publish_committed();
+    if (leader_->get_outputs().has_early_subscriber(replica_context_.runtime.now()))
+      result.ticket = driver_.get_log().get_last_ticket();
     if (!report_ || !report_->is_started) report_to_coordinator();
   }
   if (replica_.has_live_leader() && !replica_.is_recovering()) {

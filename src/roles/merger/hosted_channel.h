@@ -59,6 +59,7 @@ class HostedChannel {
   }
   /// Returns true if the channel needs a flush.
   bool handle_suspicion_change(NodeId peer) { return replica_.handle_suspicion_change(peer); }
+  void allow_early_release(const Link& link, const StreamKey& stream);
   void handle_peer_down(NodeId peer);
   void handle_tick();
 

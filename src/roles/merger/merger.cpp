@@ -313,11 +313,11 @@ class Merger::Impl {
               frame, [&](auto message) { handle_lease(link.get_peer(), std::move(message)); }) ||
           dispatch_frame<ProcessorLoad>(frame, [&](auto load) { pool->handle_load(link.get_peer(), load); });
     } else {
-      is_known =
-          dispatch_frame<OpenInput, ReplayOffer, ReplayUnit, ReplayEnd, IngestSealed, SuspendInput,
-                         InputDeferred, IngestClock, MergerCutoff, EndInput, Subscribe, ReportAudience,
-                         CloseStream, WatchLeader, UnwatchLeader, InputCue, ReplayCues, PayloadReply,
-                         ReadHolder>(frame, [&](auto message) { handle_stream(link, std::move(message)); });
+      is_known = dispatch_frame<OpenInput, ReplayOffer, ReplayUnit, ReplayEnd, IngestSealed, SuspendInput,
+                                InputDeferred, IngestClock, MergerCutoff, EndInput, Subscribe, ReportAudience,
+                                RequestEarlyRelease, CloseStream, WatchLeader, UnwatchLeader, InputCue,
+                                ReplayCues, PayloadReply, ReadHolder>(
+          frame, [&](auto message) { handle_stream(link, std::move(message)); });
     }
     if (!is_known && !directory_.serve_cached_view(link, frame)) link.handle_unknown_frame(frame);
   }
@@ -384,6 +384,11 @@ class Merger::Impl {
   void handle_stream(Link& link, const ReportAudience& message) {
     if (OutputStreams* outputs = find_outputs_for_update(message.stream.channel))
       outputs->handle_audience(link, message);
+  }
+
+  void handle_stream(Link& link, const RequestEarlyRelease& message) {
+    if (HostedChannel* channel = channels_.find_channel_for_update(message.stream.channel))
+      channel->allow_early_release(link, message.stream);
   }
 
   void handle_stream(Link& link, const CloseStream& message) {

@@ -145,6 +145,40 @@ void OutputStreams::handle_audience(const Link& link, const ReportAudience& repo
   }
 }
 
+void OutputStreams::allow_early_release(const Link& link, const StreamKey& stream, Instant now) {
+  for (Subscription& item : subscriptions_) {
+    if (item.link == &link && item.stream == stream) item.early_end_time = now + early_release_duration;
+  }
+}
+
+bool OutputStreams::has_early_subscriber(Instant now) {
+  bool has_subscriber = false;
+  for (Subscription& item : subscriptions_) {
+    if (item.early_end_time <= now) item.early_end_time.reset();
+    has_subscriber |= item.early_end_time.has_value();
+  }
+  return has_subscriber;
+}
+
+void OutputStreams::publish_early(ReleaseCondition condition) {
+  uint64_t end = uncommitted_.get_first();
+  while (end < uncommitted_.get_end() && uncommitted_[end].first <= condition.index &&
+         !std::holds_alternative<EndRelease>(uncommitted_[end].second))
+    ++end;
+  if (end == uncommitted_.get_first()) return;
+  condition.index = uncommitted_[end - 1].first;
+  for (Subscription& subscription : subscriptions_) {
+    if (!subscription.is_live || !subscription.early_end_time || subscription.early_index >= condition.index)
+      continue;
+    subscription.early_index = condition.index;
+    condition.stream = subscription.stream;
+    subscription.link->send(condition);
+    // The subscription's cursors skip the parts that it already has, now and after their commit.
+    for (uint64_t ordinal = uncommitted_.get_first(); ordinal < end; ++ordinal)
+      send(subscription, uncommitted_[ordinal].second);
+  }
+}
+
 uint32_t OutputStreams::count_viewers() const {
   uint32_t viewer_count = 0;
   for (const Subscription& item : subscriptions_) viewer_count += item.viewer_count;
@@ -160,6 +194,10 @@ bool OutputStreams::has_lagging_subscriber() const {
 void OutputStreams::publish(LogIndex commit_index) {
   for (Subscription& subscription : subscriptions_) {
     if (subscription.link->get_queued_size() > max_queued_size) subscription.is_live = false;
+    if (subscription.announced_index < std::min(subscription.early_index, commit_index)) {
+      subscription.announced_index = commit_index;
+      subscription.link->send(EntriesCommitted{subscription.stream, commit_index});
+    }
   }
   for (; !uncommitted_.empty() && uncommitted_.front().first <= commit_index; uncommitted_.pop_front()) {
     const auto* video = std::get_if<VideoRelease>(&uncommitted_.front().second);

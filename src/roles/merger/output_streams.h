@@ -2,7 +2,7 @@
 
 #include "adapters/links/link_pool.h"
 #include "channel/budget/work_budget.h"
-#include "protocol/peer/stream_messages.h"
+#include "protocol/peer/early_release_messages.h"
 #include "protocol/peer/timeline_announcer.h"
 #include "roles/merger/arrival_converter.h"
 #include "roles/merger/log_replay.h"
@@ -10,9 +10,10 @@
 
 namespace tracksplit {
 
-/// The subscriptions to a channel at its leader. Only committed entries reach them, so a deposed
-/// leader cannot publish anything. A subscription replays the log by itself until it is level with the live
-/// output, and returns to that whenever its link falls behind, so nothing is buffered per subscriber.
+/// The subscriptions to a channel at its leader. Only committed entries reach their viewers, so a
+/// deposed leader cannot publish anything. A subscription replays the log by itself until it is level with
+/// the live output, and returns to that whenever its link falls behind, so nothing is buffered per
+/// subscriber.
 class OutputStreams {
  public:
   /// `start` has the input, the outputs and the takeovers after the entries whose releases are not enqueued.
@@ -36,6 +37,9 @@ class OutputStreams {
     are_joins_deferred_ = is_deferred;
     replay_join_bundle_ = join_bundle;
   }
+  /// Sends the releases up to `condition.index` to the subscriptions that hold them until their commit.
+  void publish_early(ReleaseCondition condition);
+  bool has_early_subscriber(Instant now);
   /// Sends OutputSuspension to the subscriptions for which `reason` is news.
   void announce_suspension(const std::string& reason);
 
@@ -44,6 +48,7 @@ class OutputStreams {
   void close(const Link& link, const StreamKey& stream);
   void close_all(const Link& link);
   void handle_audience(const Link& link, const ReportAudience& report);
+  void allow_early_release(const Link& link, const StreamKey& stream, Instant now);
   uint32_t count_viewers() const;
   /// Some subscriber may lack bundles that were released a while ago.
   bool has_lagging_subscriber() const;
@@ -71,6 +76,11 @@ class OutputStreams {
     /// With Subscribe::starts_at_join_point.
     std::optional<BundleIndex> dependent_bundle;
     uint32_t viewer_count = 0;
+    /// When its RequestEarlyRelease expires.
+    std::optional<Instant> early_end_time;
+    /// Of its last ReleaseCondition, and of its last EntriesCommitted.
+    LogIndex early_index{};
+    LogIndex announced_index{};
     bool is_accepted = false;
     bool is_live = false;
     bool is_suspended = false;

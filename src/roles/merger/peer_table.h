@@ -16,6 +16,8 @@ class PeerTable {
 
   /// Returns null if the directory has no address for `node`.
   Link* get_link(NodeId node);
+  /// Of any role; null if it has closed.
+  Link* find_link(LinkId id) const { return links_.find(id); }
   PeerState get_state(NodeId node);
   /// The peer sends its own messages on `link`.
   void add_accepted_link(const Link& link);

@@ -1,5 +1,7 @@
 #include "roles/merger/replica_driver.h"
 
+#include "protocol/peer/early_release_messages.h"
+
 namespace tracksplit {
 
 void ReplicaDriver::update_inputs() {
@@ -17,7 +19,10 @@ void ReplicaDriver::update_inputs() {
 
 void ReplicaDriver::apply_effects() {
   ReplicaEffects& effects = context_.environment.effects;
-  for (const auto& [peer, message] : effects.messages) context_.peers.send_replica_message(peer, message);
+  for (const auto& [peer, message] : effects.messages) {
+    context_.peers.send_replica_message(peer, message);
+    if (const auto* reply = std::get_if<AppendReply>(&message)) notify_sync_watchers(*reply);
+  }
   effects.messages.clear();
   if (std::exchange(effects.expects_reads, false)) context_.store.expect_reads();
   for (const NodeId peer : std::exchange(effects.awaited_followers, {})) context_.peers.probe_backlog(peer);
@@ -30,6 +35,19 @@ void ReplicaDriver::apply_effects() {
     log_.read(read.first_index, size, read.priority, [this, read](LogSuffix suffix) {
       run_step([&] { replica_.handle_read(read, std::move(suffix)); });
     });
+  }
+}
+
+void ReplicaDriver::add_sync_watcher(LinkId link) {
+  sync_watchers_[link] = context_.runtime.get_observed_time() + early_release_duration;
+}
+
+void ReplicaDriver::notify_sync_watchers(const AppendReply& reply) {
+  std::erase_if(sync_watchers_, [this](const auto& item) { return item.second <= context_.environment.now; });
+  if (reply.status != AppendStatus::synced || reply.position.index <= log_.get_commit_index()) return;
+  for (const auto& [id, end_time] : sync_watchers_) {
+    if (Link* link = context_.peers.find_link(id); link != nullptr && link->is_responsive())
+      link->send(EntriesSynced{reply.channel, reply.term, reply.position.index});
   }
 }
 

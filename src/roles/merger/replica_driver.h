@@ -31,6 +31,8 @@ class ReplicaDriver {
   }
   void serve_history(NodeId peer, const HistoryRequest& request);
   uint64_t get_served_entry_count() const { return served_entry_count_; }
+  /// For a while, an edge gets a copy of each acknowledgement of entries; see RequestEarlyRelease.
+  void add_sync_watcher(LinkId link);
   void handle_tick();
   /// Call it again when the store has synced the returned ticket.
   WriteTicket flush();
@@ -43,10 +45,13 @@ class ReplicaDriver {
  private:
   void update_inputs();
   void apply_effects();
+  void notify_sync_watchers(const AppendReply& reply);
 
   ReplicaContext& context_;
   StoredLog log_;
   Replica replica_;
+  /// With the times at which they expire.
+  std::map<LinkId, Instant> sync_watchers_;
   uint64_t served_entry_count_ = 0;
   Instant next_link_check_time_;
   bool may_use_store_reserve_ = false;

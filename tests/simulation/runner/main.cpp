@@ -36,6 +36,8 @@ struct Arguments {
   bool runs_only_disk_losses = false;
   std::optional<FaultProfile> profile;
   std::optional<int> payload_copy_count;
+  std::optional<uint32_t> early_release_viewer_count;
+  double link_delay_ms = 0;
   std::string scenario_path;
   uint32_t scale = 1;
   bool has_noise = false;
@@ -54,13 +56,24 @@ using SeedFunction = std::function<SeedResult()>;
 RunPlan create_plan(const Arguments& arguments, uint64_t seed) {
   RunPlan plan = create_run_plan(seed, arguments.profile);
   if (arguments.payload_copy_count) plan.cluster.policy.payload_copy_count = *arguments.payload_copy_count;
+  if (const auto count = arguments.early_release_viewer_count)
+    plan.cluster.edge.early_release_viewer_count = *count;
   return plan;
 }
 
 bench::Scenario read_scenario(const Arguments& arguments) {
   bench::Scenario scenario = read_simulated_scenario(arguments.scenario_path, arguments.scale);
   if (arguments.payload_copy_count) scenario.cluster.payload_copy_count = *arguments.payload_copy_count;
+  if (const auto count = arguments.early_release_viewer_count)
+    scenario.cluster.early_release_viewer_count = count;
   return scenario;
+}
+
+SimulatedScenarioOptions make_scenario_options(const Arguments& arguments, uint64_t seed) {
+  return {.seed = seed,
+          .scale = arguments.scale,
+          .has_noise = arguments.has_noise,
+          .link_delay = std::chrono::round<Duration>(arguments.link_delay_ms * 1ms)};
 }
 
 SeedResult run_plan(const RunPlan& plan) {
@@ -120,8 +133,7 @@ int run_seeds(const Arguments& arguments) {
       if (scenario) {
         jobs.insert(start_job({seed, "scenario=" + scenario->name}, [&] {
           alarm(scenario_timeout_s);
-          return summarize_report(
-              run_simulated_scenario(*scenario, {seed, arguments.scale, arguments.has_noise}));
+          return summarize_report(run_simulated_scenario(*scenario, make_scenario_options(arguments, seed)));
         }));
       } else if (const RunPlan plan = create_plan(arguments, seed);
                  !arguments.runs_only_disk_losses || plan.faults.exceeds_durability_promise) {
@@ -169,8 +181,9 @@ int replay_scenario(const Arguments& arguments) {
   const auto start_log = [&](SimulatedTestbed& testbed) {
     log.emplace(testbed.get_simulation(), testbed.get_cluster(), arguments.logs_frames);
   };
-  const nlohmann::ordered_json report = run_simulated_scenario(
-      read_scenario(arguments), {*arguments.replayed_seed, arguments.scale, arguments.has_noise, start_log});
+  SimulatedScenarioOptions options = make_scenario_options(arguments, *arguments.replayed_seed);
+  options.on_testbed = start_log;
+  const nlohmann::ordered_json report = run_simulated_scenario(read_scenario(arguments), options);
   if (!arguments.report_path.empty()) std::ofstream(arguments.report_path) << report.dump(2) << '\n';
   bench::print_report_summary(report, std::cout);
   return report["passed"] == true ? 0 : 1;
@@ -201,6 +214,8 @@ int main(int argument_count, char** argument_values) try {
       ->check(CLI::IsMember(profiles));
   app.add_option("--payload-copies", arguments.payload_copy_count, "Replaces cluster.payload_copies")
       ->check(CLI::Range(int{tracksplit::min_payload_copy_count}, int{tracksplit::max_payload_copy_count}));
+  app.add_option("--early-release-viewers", arguments.early_release_viewer_count,
+                 "Replaces edge.early_release_viewer_count");
   auto* scenario = app.add_option("--scenario", arguments.scenario_path, "Simulate this benchmark scenario")
                        ->check(CLI::ExistingFile)
                        ->excludes("--profile");
@@ -210,6 +225,9 @@ int main(int argument_count, char** argument_values) try {
       ->needs(scenario)
       ->capture_default_str();
   app.add_flag("--noise", arguments.has_noise, "Stall the nodes at random, as busy hosts do")
+      ->needs(scenario);
+  app.add_option("--link-delay-ms", arguments.link_delay_ms, "The mean one-way delay between any two nodes")
+      ->check(CLI::Range(0.1, 100.0))
       ->needs(scenario);
   auto* replay =
       app.add_option("--replay", arguments.replayed_seed, "Run only this seed, with the logs of all nodes");

@@ -54,18 +54,19 @@ nlohmann::ordered_json run_simulated_scenario(bench::Scenario scenario,
                                               const SimulatedScenarioOptions& options) {
   const bench::RunPlan plan(std::move(scenario));
   SimulatedTestbed* current_testbed = nullptr;
-  const bench::RunRecord record = bench::run_scenario(
-      plan,
-      {.print_line = [](const std::string& line) { spdlog::info("{}", line); },
-       .is_cancelled = [] { return false; },
-       .sleep_for = [&](Duration duration) { current_testbed->sleep_for(duration); }},
-      [&](const bench::RunPlan& run_plan, bench::RunKind) {
-        auto testbed = std::make_unique<SimulatedTestbed>(run_plan.scenario, options.seed, options.scale);
-        current_testbed = testbed.get();
-        if (options.has_noise) testbed->start_noise();
-        if (options.on_testbed) options.on_testbed(*testbed);
-        return testbed;
-      });
+  const bench::RunRecord record =
+      bench::run_scenario(plan,
+                          {.print_line = [](const std::string& line) { spdlog::info("{}", line); },
+                           .is_cancelled = [] { return false; },
+                           .sleep_for = [&](Duration duration) { current_testbed->sleep_for(duration); }},
+                          [&](const bench::RunPlan& run_plan, bench::RunKind) {
+                            auto testbed = std::make_unique<SimulatedTestbed>(
+                                run_plan.scenario, options.seed, options.scale, options.link_delay);
+                            current_testbed = testbed.get();
+                            if (options.has_noise) testbed->start_noise();
+                            if (options.on_testbed) options.on_testbed(*testbed);
+                            return testbed;
+                          });
   return bench::make_report(plan, record, true);
 }
 

@@ -17,6 +17,8 @@ struct SimulatedScenarioOptions {
   uint32_t scale = 1;
   /// See SimulatedTestbed::start_noise.
   bool has_noise = false;
+  /// Zero gives the delays of a loopback interface.
+  Duration link_delay{};
   /// Optional. Sees the cluster of the main run and of a control run before its simulation starts.
   std::function<void(SimulatedTestbed&)> on_testbed;
 };

@@ -22,6 +22,14 @@ constexpr uint32_t default_processor_core_count = 16;
 constexpr Duration tls_handshake_time = 600us;
 constexpr NetworkOptions loopback_options{.min_delay = 10us, .max_delay = 50us, .window_size = 4 << 20};
 
+NetworkOptions make_network_options(Duration link_delay) {
+  if (link_delay == 0us) return loopback_options;
+  NetworkOptions options = loopback_options;
+  options.min_delay = link_delay * 2 / 3;
+  options.max_delay = link_delay * 4 / 3;
+  return options;
+}
+
 SimulatedClusterOptions make_cluster_options(const bench::Scenario& scenario, uint32_t scale) {
   const bench::ClusterSpec& spec = scenario.cluster;
   const Config config =
@@ -44,10 +52,11 @@ SimulatedClusterOptions make_cluster_options(const bench::Scenario& scenario, ui
 
 }  // namespace
 
-SimulatedTestbed::SimulatedTestbed(const bench::Scenario& scenario, uint64_t seed, uint32_t scale)
+SimulatedTestbed::SimulatedTestbed(const bench::Scenario& scenario, uint64_t seed, uint32_t scale,
+                                   Duration link_delay)
     : scenario_(scenario),
       specs_(bench::get_node_faults(scenario)),
-      simulation_(seed, loopback_options),
+      simulation_(seed, make_network_options(link_delay)),
       cluster_(simulation_, make_cluster_options(scenario, scale)),
       client_host_(simulation_.add_host("clients")),
       operator_host_(simulation_.add_host("operator")),

@@ -11,7 +11,7 @@ namespace tracksplit {
 class SimulatedTestbed final : public bench::Testbed {
  public:
   /// `scenario` must outlive this object. Each of its channels costs the CPU time of `scale` channels.
-  SimulatedTestbed(const bench::Scenario& scenario, uint64_t seed, uint32_t scale);
+  SimulatedTestbed(const bench::Scenario& scenario, uint64_t seed, uint32_t scale, Duration link_delay);
 
   Simulation& get_simulation() { return simulation_; }
   SimulatedCluster& get_cluster() { return cluster_; }

@@ -1,0 +1,28 @@
+#include "roles/edge/release_gate.h"
+
+#include <algorithm>
+
+namespace tracksplit {
+
+// An acknowledgement to another leader may be about other entries at the same indexes.
+bool ReleaseGate::is_met(const ReleaseCondition& condition) const {
+  return condition.index <= commit_index_ || std::ranges::any_of(condition.followers, [&](NodeId follower) {
+           const auto sync = last_syncs_.find(follower);
+           return sync != last_syncs_.end() && sync->second.term == condition.term &&
+                  sync->second.index >= condition.index;
+         });
+}
+
+std::optional<ReleaseGate::Part> ReleaseGate::take_part() {
+  for (; !items_.empty(); items_.pop_front()) {
+    if (auto* part = std::get_if<Part>(&items_.front())) {
+      Part taken = std::move(*part);
+      items_.pop_front();
+      return taken;
+    }
+    if (!is_met(std::get<ReleaseCondition>(items_.front()))) break;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,92 @@
+#include "simulation/checks/scripted_run.h"
+
+namespace tracksplit {
+namespace {
+
+/// A channel with two payload copies: list_replicas() has its leader, its other holder and its standby.
+class StandbyTest : public ScriptedRunTest {
+ protected:
+  StandbyTest() {
+    plan.cluster.node_counts[Role::merger] = 6;
+    plan.cluster.policy.payload_copy_count = 2;
+  }
+
+  static size_t count_stored_entries(const SimulatedNode& merger) {
+    const SimulatedDisk::Replica& replica = merger.data.disk.replicas.begin()->second;
+    return replica.entries.size() + replica.fragment_entries.size();
+  }
+};
+
+TEST_F(StandbyTest, OnlyTwoDisksStoreEntries) {
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  EXPECT_GT(count_stored_entries(*replicas[0]), 1000);
+  EXPECT_GT(count_stored_entries(*replicas[1]), 1000);
+  EXPECT_EQ(count_stored_entries(*replicas[2]), 0);
+  finish_run();
+}
+
+TEST_F(StandbyTest, DelayedChannelHasThreeCopies) {
+  plan.workloads.front().request.playout_delay = 1s;
+  start_run();
+  for (const SimulatedNode* merger : list_replicas()) EXPECT_GT(count_stored_entries(*merger), 1000);
+  finish_run();
+}
+
+TEST_F(StandbyTest, PauseOfTheHolderIsHiddenAndCopiesNoHistory) {
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  const Duration usual_gap = get_live_viewer().longest_gap;
+  replicas[1]->host.pause();
+  run_for(200ms);
+  EXPECT_GT(count_stored_entries(*replicas[2]), 0);
+  EXPECT_LT(count_stored_entries(*replicas[2]), 100);
+  replicas[1]->host.resume();
+  run_for(1s);
+  EXPECT_EQ(count_stored_entries(*replicas[2]), 0);
+  expect_live_viewer(usual_gap + 20ms);
+  finish_run();
+}
+
+/// The parameter is the index of the replica that remains.
+class StandbyFailureTest : public StandbyTest, public testing::WithParamInterface<int> {
+ protected:
+  void kill_other_replicas() {
+    std::vector<SimulatedNode*> majority = list_replicas();
+    majority.erase(majority.begin() + GetParam());
+    for (SimulatedNode* merger : majority) SimulatedCluster::cut_power(*merger);
+  }
+
+  /// The live viewer has got consecutive frames up to at least `min_sequence`.
+  void expect_every_frame(uint64_t min_sequence) {
+    const auto& frames = get_live_viewer().history.tracks.at(video_track).units;
+    EXPECT_GE(frames.rbegin()->sequence, min_sequence);
+    EXPECT_EQ(frames.size(), frames.rbegin()->sequence - frames.begin()->sequence + 1);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(RemainingReplica, StandbyFailureTest, testing::Values(0, 1, 2));
+
+TEST_P(StandbyFailureTest, LiveViewerLosesNoFrameIfTwoMergersFail) {
+  start_run();
+  run_for(10s);
+  kill_other_replicas();
+  run_for(2s);
+  expect_takeovers(1);
+  expect_live_viewer(500ms);
+  expect_every_frame(450);
+  EXPECT_EQ(get_live_viewer().raw_bundle_count, 0);
+}
+
+TEST_P(StandbyFailureTest, ViewerReachesTheEndIfTwoMergersFailOnceItIsAcknowledged) {
+  start_run();
+  run_for(10s);
+  get_workload().end_stream();
+  ASSERT_TRUE(run->get_simulation().run_until([&] { return get_workload().is_publisher_finished(); }, 1s));
+  kill_other_replicas();
+  run_for(4s);
+  EXPECT_TRUE(get_live_viewer().is_finished);
+  expect_every_frame(400);
+}
+
+}  // namespace
+}  // namespace tracksplit
