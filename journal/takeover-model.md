@@ -21,7 +21,7 @@ surprise: the rules for the first six were safe with two takeovers, and with one
 | The generation is the high bits of the term, so everything is fenced | Sealed voters keep their old membership, and elect a leader in a term of the new generation | No campaign without the generation's record. If a recovery leader dies before its record has spread, only a further generation helps |
 | Cut at the first missing payload | A second cut removes the first generation record but keeps the tail that it had adopted, which now counts as committed | A cut inherits the shared length of every record that it removes |
 
-`payloads.pml` confirmed the conditions on denials, and added one: the entries that a new leader inherits need two payloads before its own
+`payloads.pml`, whose [protocol was not built](payload-copies.md), confirmed the conditions on denials, and added one: the entries that a new leader inherits need two payloads before its own
 first entry commits them. With three voters a denial in the old term happens to be harmless, so a test with three would hide that bug.
 
 ## What the model left open

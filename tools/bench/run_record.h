@@ -19,9 +19,9 @@ struct RoleUsage {
 };
 
 /// The counters of the nodes that the report sums under the same names.
-inline constexpr std::array node_counter_names{"false_alarm_count",     "hedge_count",
-                                               "cancelled_hedge_count", "pre_vote_count",
-                                               "leadership_count",      "planned_move_count"};
+inline constexpr std::array node_counter_names{
+    "false_alarm_count", "hedge_count",        "cancelled_hedge_count", "pre_vote_count",
+    "leadership_count",  "planned_move_count", "substitution_count"};
 inline constexpr const char* peer_bytes_name = "peer_bytes";
 inline constexpr const char* cross_zone_bytes_name = "cross_zone_bytes";
 

@@ -123,6 +123,8 @@ void Replicator::update_modes() {
     if (gets_entries == (follower.mode != Mode::skipping)) continue;
     rewind_follower(follower, gets_entries ? Mode::catching_up : Mode::skipping, follower.next_index);
     if (!gets_entries) continue;
+    // It may delete its entries after its last reply.
+    follower.is_complete = false;
     ++environment_.substitution_count;
     continue_catch_up(follower);
   }
