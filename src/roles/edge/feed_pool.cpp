@@ -186,11 +186,11 @@ bool FeedPool::handle_release_frame(const Link& link, const Frame& frame) {
 }
 
 void FeedPool::release_held_parts(Route& route) {
-  // A part can close the subscription, and with it the gate.
-  while (route.gate != nullptr && route.link != LinkId::none) {
-    const std::optional<ReleaseGate::Part> part = route.gate->take_part();
-    if (!part) return;
-    std::visit([&](const auto& message) { forward_message(route, message); }, *part);
+  const uint64_t serial = route.serial;
+  for (const ReleaseGate::Part& part : route.gate->take_parts()) {
+    // A part can end the subscription.
+    if (route.link == LinkId::none || route.serial != serial) return;
+    std::visit([&](const auto& message) { forward_message(route, message); }, part);
   }
 }
 

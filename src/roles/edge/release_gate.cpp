@@ -13,16 +13,16 @@ bool ReleaseGate::is_met(const ReleaseCondition& condition) const {
          });
 }
 
-std::optional<ReleaseGate::Part> ReleaseGate::take_part() {
+std::vector<ReleaseGate::Part> ReleaseGate::take_parts() {
+  std::vector<Part> parts;
   for (; !items_.empty(); items_.pop_front()) {
     if (auto* part = std::get_if<Part>(&items_.front())) {
-      Part taken = std::move(*part);
-      items_.pop_front();
-      return taken;
+      parts.push_back(std::move(*part));
+    } else if (!is_met(std::get<ReleaseCondition>(items_.front()))) {
+      break;
     }
-    if (!is_met(std::get<ReleaseCondition>(items_.front()))) break;
   }
-  return std::nullopt;
+  return parts;
 }
 
 }  // namespace tracksplit

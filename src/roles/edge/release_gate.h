@@ -16,8 +16,8 @@ class ReleaseGate {
   /// Each part must then go through hold_part, so that the parts keep their order.
   bool is_closed() const { return !items_.empty(); }
   void hold_part(Part part) { items_.emplace_back(std::move(part)); }
-  /// Returns the next held part whose entry is known as committed.
-  std::optional<Part> take_part();
+  /// Returns the held parts whose entries are known as committed.
+  std::vector<Part> take_parts();
 
   void handle_message(const ReleaseCondition& condition) { items_.emplace_back(condition); }
   void handle_message(const EntriesCommitted& message) { commit_index_ = message.index; }

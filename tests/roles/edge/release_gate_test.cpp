@@ -24,7 +24,7 @@ class ReleaseGateTest : public testing::Test {
 
   std::vector<BundleIndex> take_bundles() {
     std::vector<BundleIndex> bundles;
-    while (const auto part = gate.take_part()) bundles.push_back(std::get<EncodedVideoPart>(*part).index);
+    for (const auto& part : gate.take_parts()) bundles.push_back(std::get<EncodedVideoPart>(part).index);
     return bundles;
   }
 
