@@ -46,6 +46,9 @@ void TakeoverRequester::report_stall(Duration stall_time, Term highest_term, boo
   if (now < next_request_time_ || (!is_log_behind_ && stall_time < timing.get_retry_delay())) return;
   next_request_time_ =
       now + std::max(timing.heartbeat_interval, std::min(stall_time / 5, load_report_interval));
+  // It decides at the first request whose stall has reached silence_timeout.
+  if (stall_time < timing.silence_timeout)
+    next_request_time_ = std::min(next_request_time_, now + (timing.silence_timeout - stall_time));
   environment_.directory.request_takeover(
       {.channel = channel_,
        .generation_term = generation_term_,
