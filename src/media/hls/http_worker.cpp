@@ -216,7 +216,7 @@ bool HttpWorker::try_answer_request(HttpServer::RequestId id, const WaitList& li
   if (!response) return false;
   const bool is_off_air = response->status == 404 || (response->status == 200 && list.entry->is_finished);
   if (is_off_air && resource.type == HlsResource::Type::multivariant_playlist && options_.read_recording) {
-    read_recording(id, {.channel = list.channel_name, .is_replay_only = true}, resource, std::move(response));
+    read_recording(id, {.channel = list.channel_name, .is_replay_only = true}, resource, response);
   } else {
     http_.send_response(id, *response);
   }
@@ -226,7 +226,7 @@ bool HttpWorker::try_answer_request(HttpServer::RequestId id, const WaitList& li
 std::optional<HttpResponse> HttpWorker::read_recording(HttpServer::RequestId id,
                                                        const RecordedResource& recorded,
                                                        const HlsResource& resource,
-                                                       std::optional<HttpResponse> fallback) {
+                                                       const std::optional<HttpResponse>& fallback) {
   if (!options_.read_recording) return make_text_response(404, "this cluster has no recordings");
   options_.read_recording(recorded, [=, this](std::variant<RecordedFile, HttpResponse> result) {
     // The reader's knowledge of stops may be a second old.

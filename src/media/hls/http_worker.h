@@ -52,7 +52,7 @@ class HttpWorker {
   /// `fallback` replaces an error.
   std::optional<HttpResponse> read_recording(HttpServer::RequestId id, const RecordedResource& recorded,
                                              const HlsResource& resource,
-                                             std::optional<HttpResponse> fallback = std::nullopt);
+                                             const std::optional<HttpResponse>& fallback = std::nullopt);
   /// Returns false if the request has to wait. After a broadcast's end, its URL leads to the replay.
   bool try_answer_request(HttpServer::RequestId id, const WaitList& list, const HlsResource& resource);
   /// Returns the refusal, or records in `resource` how the request was authorized.

@@ -27,11 +27,6 @@ class WatchError : public std::runtime_error {
 /// across takeovers. The edge sends no more than it reads.
 class OutputReader {
  public:
-  struct PositionedBundle {
-    /// Before the bundle.
-    ReadPosition position;
-    Bundle bundle;
-  };
   using Event = std::variant<FeedDescription, PositionedBundle, UnitsLost, WatchEnded>;
 
   /// An empty `language` selects the first output. Without `position`, it starts at the latest keyframe.

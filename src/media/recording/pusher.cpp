@@ -108,7 +108,7 @@ void push_output(const ExportContext& context, const PushTask& task, const std::
   for (auto event = reader.wait_for_event(); !std::holds_alternative<WatchEnded>(event);
        event = reader.wait_for_event()) {
     context.throw_if_stopped();
-    auto* positioned = std::get_if<OutputReader::PositionedBundle>(&event);
+    auto* positioned = std::get_if<PositionedBundle>(&event);
     const std::optional<MediaSpan> span =
         positioned != nullptr ? get_media_span(positioned->bundle) : std::nullopt;
     if (!span) continue;

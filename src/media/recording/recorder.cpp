@@ -137,8 +137,8 @@ void Recorder::read_batch(std::deque<OutputReader>& readers, RecordingPackager& 
         idle_readers.push_back(&readers[index]);
         break;
       }
-      if (auto* bundle = std::get_if<OutputReader::PositionedBundle>(&*event))
-        packager.add_bundle(index, bundle->position, std::move(bundle->bundle));
+      if (auto* bundle = std::get_if<PositionedBundle>(&*event))
+        packager.add_bundle(index, std::move(*bundle));
       if (const auto* loss = std::get_if<UnitsLost>(&*event); loss != nullptr && index == 0)
         packager.add_loss(*loss);
       if (std::holds_alternative<WatchEnded>(*event)) packager.finish_output(index);

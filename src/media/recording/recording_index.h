@@ -15,6 +15,12 @@ struct ReadPosition {
   TrackTimestamps last_timestamps;
 };
 
+struct PositionedBundle {
+  /// Before the bundle.
+  ReadPosition position;
+  Bundle bundle;
+};
+
 struct RecordedSegment {
   /// In the recording's media time.
   Duration start{};

@@ -57,7 +57,15 @@ RecordingPackager::RecordingPackager(IndexEntry& entry, FeedDescription descript
   }
 }
 
-void RecordingPackager::add_bundle(size_t output_index, const ReadPosition& position, Bundle bundle) {
+void RecordingPackager::add_bundle(size_t output_index, PositionedBundle next) {
+  package_bundles(output_index, outputs_[output_index].references.add_bundle(std::move(next)));
+}
+
+void RecordingPackager::package_bundles(size_t output_index, std::vector<PositionedBundle> bundles) {
+  for (auto& [position, bundle] : bundles) package_bundle(output_index, position, std::move(bundle));
+}
+
+void RecordingPackager::package_bundle(size_t output_index, const ReadPosition& position, Bundle bundle) {
   Output& output = outputs_[output_index];
   const std::optional<MediaSpan> span = get_media_span(bundle);
   if (!span && !output.end) return;
@@ -97,6 +105,7 @@ void RecordingPackager::add_loss(const UnitsLost& loss) {
 }
 
 void RecordingPackager::finish_output(size_t output_index) {
+  package_bundles(output_index, outputs_[output_index].references.take_bundles());
   outputs_[output_index].is_finished = true;
   for (const size_t index : list_renditions(output_index)) renditions_[index].rendition.finish();
   collect_segments(output_index);

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "media/hls/playlist.h"
-#include "media/recording/recording_index.h"
+#include "media/recording/reference_merger.h"
 #include "protocol/peer/packager_messages.h"
 
 namespace tracksplit {
@@ -26,8 +26,8 @@ class RecordingPackager {
   /// Updates `entry`, which has a checkpoint for each output, as segments are completed.
   RecordingPackager(IndexEntry& entry, FeedDescription description);
 
-  /// `position` is that before `bundle`. Throws std::runtime_error for media that cannot be packaged.
-  void add_bundle(size_t output_index, const ReadPosition& position, Bundle bundle);
+  /// Throws std::runtime_error for media that cannot be packaged.
+  void add_bundle(size_t output_index, PositionedBundle next);
   /// Precedes the first bundle after the loss.
   void add_loss(const UnitsLost& loss);
   void finish_output(size_t output_index);
@@ -50,7 +50,8 @@ class RecordingPackager {
   struct Output {
     /// Indices in `renditions_`; without the videos.
     std::vector<size_t> renditions;
-    /// Of its last bundle, in the recording's media time.
+    ReferenceMerger references;
+    /// Of its last packaged bundle, in the recording's media time.
     std::optional<Duration> end;
     Duration offset{};
     Duration last_frame_time = Duration::min();
@@ -62,6 +63,8 @@ class RecordingPackager {
     bool is_finished = false;
   };
 
+  void package_bundles(size_t output_index, std::vector<PositionedBundle> bundles);
+  void package_bundle(size_t output_index, const ReadPosition& position, Bundle bundle);
   std::vector<size_t> list_renditions(size_t output_index) const;
   Duration get_recorded_end(size_t rendition_index) const;
   /// Returns the offset for a bundle at `time` of the broadcast.

@@ -20,6 +20,7 @@ from urllib.parse import urljoin
 from recorded_show import (FRAME_RATE, S3_CREDENTIALS, S3Server, find_free_port,
                            read_audio_samples, read_frame_numbers, send_request, wait_for_json)
 from recording_fixture import RecordingFixture
+from tls_proxy import TlsProxy
 
 MAX_PUSH_OUTAGE_S = 5
 STREAM_KEY = "secret-stream-key"
@@ -103,6 +104,27 @@ class RecordingTest(RecordingFixture):
         self.cluster.run_command("recording", "delete", recording["id"])
         wait_for_json(lambda: not self.get_recording(), "the deletion")
         self.assertFalse(Path(path).parent.exists())
+
+    def test_takeovers_cost_no_frame(self) -> None:
+        duration_s = 32
+        self.start_cluster("--edges=2", "--mergers=7")
+        self.call_api("PUT", "/shows/shop", {"languages": ["es"], "recording": {}})
+        encoder = self.start_encoder(duration_s)
+        # The second takeover also needs a new recorder, whose cursors are from before it.
+        for recorded_s, kills_recorder in ((4, False), (16, True)):
+            recorder = self.wait_for_duration(recorded_s)["status"]["node"]
+            channel = self.call_api("GET", "/channels/shop")
+            followers = [item["name"] for item in channel["members"]
+                         if item["name"] in self.cluster.process_ids and item["name"] != channel["leader"]]
+            for name in [channel["leader"], followers[0], *([recorder] if kills_recorder else [])]:
+                self.cluster.signal_node(name, signal.SIGKILL)
+
+        recording = self.wait_for_end(encoder)
+        self.assertEqual(len(self.list_events("channel.continued")), 2)
+        self.assertEqual(recording["gap_count"], 0)
+        path = f"{self.directory}/data/recordings/{recording['directory']}/index.m3u8"
+        self.check_frames(path, duration_s)
+        self.assertAlmostEqual(len(read_audio_samples(path, "0:a:1")) / 8000, duration_s, delta=0.15)
 
     def test_access_follows_tokens_stops_and_the_delay(self) -> None:
         keys = self.directory / "keys"
@@ -209,8 +231,15 @@ class RecordingTest(RecordingFixture):
 
     def test_push_resumes_after_its_edge_dies(self) -> None:
         duration_s = 24
-        self.start_cluster("--edges=2")
-        url = f"rtmp://127.0.0.1:{find_free_port()}/live/{STREAM_KEY}"
+        port = find_free_port()
+        proxy = TlsProxy(self.directory, port)
+        self.addCleanup(proxy.close)
+        self.start_cluster("--edges=2", config_text=f"""
+            [push]
+            allowed_hosts = ["localhost", "127.0.0.1"]
+            ca_file = "{proxy.certificate}"
+            """)
+        url = f"rtmp://127.0.0.1:{port}/live/{STREAM_KEY}"
         paths = [self.directory / f"received-{index}.flv" for index in range(2)]
 
         def start_server(path: Path) -> "subprocess.Popen[bytes]":
@@ -220,10 +249,11 @@ class RecordingTest(RecordingFixture):
         def get_status() -> Any:
             return self.call_api("GET", "/shows/shop")["exports"]["outputs"].get("site", {})
 
-        self.call_api("PUT", "/shows/shop",
-                      {"languages": ["es"], "outputs": {"site": {"url": url, "language": "es"}}})
+        outputs = {name: {"url": f"rtmps://{host}:{proxy.port}/live/{STREAM_KEY}", "language": "es"}
+                   for name, host in (("site", "localhost"), ("uncertified", "127.0.0.1"))}
+        self.call_api("PUT", "/shows/shop", {"languages": ["es"], "outputs": outputs})
         encoder = self.start_encoder(duration_s)
-        self.assertIn("refused", wait_for_json(lambda: get_status().get("error"), "the refusal"))
+        self.assertIn("connecting", wait_for_json(lambda: get_status().get("error"), "the refusal"))
         server = start_server(paths[0])
         wait_for_json(lambda: get_status()["state"] == "running", "the push")
         # A document that is sent back as it was read keeps the key.
@@ -234,6 +264,7 @@ class RecordingTest(RecordingFixture):
         server = start_server(paths[1])
         self.assertEqual(encoder.wait(), 0)
         server.wait(30)
+        self.assertEqual(proxy.server_names, {"localhost"})
 
         first, second = (read_frame_numbers(str(path)) for path in paths)
         shown = [number for number in second if number >= 0]

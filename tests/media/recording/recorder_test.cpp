@@ -79,7 +79,7 @@ class RecorderTest : public testing::Test {
   std::map<std::string, std::string> read_playlists(const std::string& name) const {
     std::map<std::string, std::string> playlists;
     for (const std::string track : {"video", "audio-original", "audio-es", "captions"})
-      playlists[track] = read_file(name + '/' + track + "/playlist.m3u8");
+      playlists[track] = read_file(fs::path(name) / track / "playlist.m3u8");
     return playlists;
   }
   std::map<fs::path, std::string> read_all_files(const std::string& name) const {
@@ -101,6 +101,7 @@ class RecorderTest : public testing::Test {
   }
   std::vector<std::string> decode_source() const {
     std::vector<Unit> frames;
+    frames.reserve(edge_.bundles.size());
     for (const Bundle& bundle : edge_.bundles) frames.push_back(bundle.video.frames.back().unit);
     return directory_.decode_video(frames, 160, 90);
   }
@@ -182,6 +183,29 @@ TEST_F(RecorderTest, LowerEpochCannotClaimTheIndex) {
   EXPECT_THAT([&] { record("show", 4); },
               testing::Throws<FencedError>(testing::Property(&FencedError::get_epoch, 5)));
   EXPECT_TRUE(read_all_files("show") == files);
+}
+
+TEST_F(RecorderTest, ReferencesAfterATakeoverReplaceTheirFramesUnlessTheyAreUnprocessed) {
+  generate_broadcast(8);
+  const std::vector<std::string> old_pictures = decode_source();
+  const std::vector<Bundle> old_bundles = edge_.bundles;
+  // The new log has a keyframe at 135, and the viewer has the old frames before 150.
+  generate_broadcast(8, "-g 45 -bf 0 -crf 35");
+  std::vector<std::string> expected = decode_source();
+  std::copy_n(old_pictures.begin(), 135, expected.begin());
+  std::vector<OutputUnit>& frames = edge_.bundles[150].video.frames;
+  for (size_t index = 135; index < 150; ++index)
+    frames.insert(frames.end() - 1, edge_.bundles[index].video.frames.back())->unit.flags |=
+        unit_flags::decode_only;
+  std::copy_n(old_bundles.begin(), 150, edge_.bundles.begin());
+  record("show", 1);
+  EXPECT_TRUE(decode_pictures("show/index.m3u8") == expected);
+
+  edge_.join_connections();
+  frames.back().unit.flags |= unit_flags::fallback;
+  record("fallback", 1);
+  const std::vector<std::string> pictures = decode_pictures("fallback/index.m3u8");
+  EXPECT_TRUE(std::equal(old_pictures.begin(), old_pictures.begin() + 150, pictures.begin()));
 }
 
 TEST_F(RecorderTest, ShortensATimestampJumpWithoutLosingFrames) {

@@ -72,9 +72,10 @@ class RewindTest(RecordingFixture):
                         first["directory"],
                         second["directory"], str(second["incarnation"]), str(HISTORY_S)], check=True)
         hidden_store.rename(store)
-        self.wait_for_duration(HISTORY_S + 12)
+        self.wait_for_duration(HISTORY_S + 16)
         browser.open_page(self.get_url("http", "/?channel=shop&language=es"))
-        wait_for_page(browser, f"player.seekRange?.end > {HISTORY_S} && {CARD_TEXT}.includes('late')")
+        wait_for_page(browser, "location.search.includes('language') && "
+                               f"player.seekRange?.end > {HISTORY_S} && {CARD_TEXT}.includes('late')")
 
         browser.evaluate_expression(make_seek_script(5))
         seek = wait_for_page(browser, "window.seekResult")
@@ -87,7 +88,7 @@ class RewindTest(RecordingFixture):
         wait_for_page(browser, f"player.state === 'live' && player.transport === 'frames' && "
                                f"{CARD_TEXT}.includes('late')")
 
-        browser.evaluate_expression(f"player.seekTo({HISTORY_S + 2})")
+        browser.evaluate_expression(f"player.seekTo({HISTORY_S + 8})")
         wait_for_page(browser, "player.state === 'rewound'")
         address = browser.evaluate_expression("player.edgeAddress")
         edges = self.cluster.get_addresses("http")
