@@ -376,6 +376,9 @@ TEST_F(OverloadTest, ReplicasLeaveSlowAndFullDisksButNotAfterABurstOfWrites) {
 
 class BandwidthShareTest : public OverloadTest {
  protected:
+  /// Every replica then reserves bandwidth.
+  BandwidthShareTest() { policy_.payload_copy_count = 3; }
+
   /// Returns the bandwidth of `count` replicas.
   uint64_t compute_kbps(uint64_t count) {
     return count * compute_replica_demand(get_view().get_channels().begin()->second.config.value()).kbps;
@@ -404,6 +407,21 @@ TEST_F(BandwidthShareTest, NewChannelsLeaveRoomForTheRepairOfAMerger) {
   kill_node(*mergers_[1]);
   simulation_.run_for(30s);
   EXPECT_EQ(count_replicas(*mergers_[1]), 0);
+}
+
+TEST_F(BandwidthShareTest, StandbyReservesNoBandwidth) {
+  policy_.payload_copy_count = 2;
+  start_loaded_cluster(3, 1);
+  const uint64_t max_kbps = compute_kbps(21);
+  for (TestNode* merger : mergers_) {
+    kill_node(*merger);
+    merger->entry.max_kbps = max_kbps;
+    start_node(*merger);
+    wait_for_nodes();
+  }
+  EXPECT_FALSE(open_channels(40).empty());
+  // Each merger stores 14 channels, and a start needs room on all three.
+  EXPECT_NEAR(list_live_channels().size(), 19, 2);
 }
 
 TEST_F(BandwidthShareTest, SpareZoneLeavesRoomForItsReplicasInTheOtherTwo) {

@@ -110,7 +110,7 @@ TEST_F(PlacementTest, IngestsKeepConnectionsForThePublishersOfAFailedOne) {
   wait_for_nodes();
   // Both ingests report each channel as a publisher.
   for (int index = 0; index < 5; ++index) {
-    start_channel(fmt::format("channel{}", index));
+    start_channel("channel" + std::to_string(index));
     simulation_.run_for(1s);
   }
   const OpenResult result = open_channel(make_request("refused"));
