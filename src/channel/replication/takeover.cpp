@@ -203,7 +203,9 @@ void Takeover::start_fetch(bool is_lossless) {
   const NodeId source = choose_source();
   const EntryId last_entry = source == NodeId::none ? EntryId{} : answers_.at(source).last_entry;
   // The local log is ahead only if it lacks its head, or if its generation is excluded.
-  if (source != environment_.self && log_.get_last_entry() >= last_entry) log_.discard_entries();
+  // One without its head would get only the entries after its end.
+  if (source != environment_.self && (log_.get_last_entry() >= last_entry || !log_.has_head()))
+    log_.discard_entries();
   if (source == environment_.self || log_.get_last_entry() == last_entry) return adopt_log(is_lossless);
   phase_.emplace<Fetching>(Fetching{.source = source,
                                     .nonce = to_integer(generation_.term),

@@ -109,9 +109,10 @@ bool OutputStreams::update_join_point(Subscription& subscription) const {
 }
 
 void OutputStreams::open(Link& link, const Subscribe& request, SourceTime end_timestamp) {
-  const auto [first_bundle, awaits_history] =
-      request.first_bundle ? JoinPoint{*request.first_bundle, request.starts_at_join_point}
-                           : find_live_start(request.resume_bundle);
+  auto [first_bundle, awaits_history] = request.first_bundle
+                                            ? JoinPoint{*request.first_bundle, request.starts_at_join_point}
+                                            : find_live_start(request.resume_bundle);
+  if (!request.first_bundle) first_bundle = std::max(first_bundle, deferral_end_bundle_);
   subscriptions_.push_back(
       {.link = &link,
        .stream = request.stream,
@@ -120,6 +121,7 @@ void OutputStreams::open(Link& link, const Subscribe& request, SourceTime end_ti
        .next_video = first_bundle,
        .next_audio = std::vector(log_.get_config().outputs.size(), first_bundle),
        .is_start_optional = !request.first_bundle,
+       .is_deferred = !request.first_bundle && are_joins_deferred_,
        .awaits_history = awaits_history,
        .dependent_bundle = request.starts_at_join_point ? request.first_bundle : std::nullopt});
   Subscription& subscription = subscriptions_.back();
