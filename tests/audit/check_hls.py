@@ -40,15 +40,6 @@ def is_reference_picture(bundles: list[Bundle], time_us: int, picture_index: int
                and abs(bundle.video_frames[-1].unit.timestamp_us - time_us) <= MAX_REFERENCE_SPAN_US)
 
 
-def read_start_time_us(header: bytes, fragment: bytes) -> float | None:
-    """Returns the media time of the first sample, or None if a file lacks its box."""
-    media_header, decode_time = header.partition(b"mdhd")[2], fragment.partition(b"tfdt")[2]
-    if not media_header or not decode_time:
-        return None
-    timescale = int.from_bytes(media_header[20:24] if media_header[0] else media_header[12:16])
-    return int.from_bytes(decode_time[4:12 if decode_time[0] else 8]) * 1e6 / timescale
-
-
 class Segment(NamedTuple):
     header_name: str
     date: str
@@ -62,7 +53,6 @@ class OpenSegment(NamedTuple):
     duration_s: float
     part_names: list[str]
     header_name: str
-    date: str
 
 
 class HlsHistory:
@@ -74,6 +64,8 @@ class HlsHistory:
         self.open_segments: dict[str, OpenSegment] = {}
         self.ended_renditions: set[str] = set()
         self.withheld_spans_us: defaultdict[str, set[tuple[float, float]]] = defaultdict(set)
+        # How far dates are ahead of media times. A rendition has several only if its timestamps have stepped.
+        self.date_offsets_us: defaultdict[str, set[int]] = defaultdict(set)
 
     def add_response(self, response: HttpResponse) -> Iterator[Violation]:
         path, status, cache_control, body = response
@@ -109,11 +101,17 @@ class HlsHistory:
                 segment, previous_number = Segment(header_name, date, duration_s), int(match[1])
                 if (known := self.segments[rendition].setdefault(int(match[1]), segment)) != segment:
                     yield Violation("hls_changed_segment", f"{rendition}{line} {segment} {known=}")
+        # A part's number is its media time.
+        for date, number in re.findall(r'DATE-TIME:(.*)\n(?:#EXT-X-DATERANGE.*\n)*#EXT-X-PART:.*"part-(\d+)',
+                                       playlist):
+            if int(number) < FIRST_CONTENT_ID:
+                date_us = round(datetime.fromisoformat(date).timestamp() * 1e6)
+                self.date_offsets_us[rendition].add(date_us - int(number))
         shared_playlist = remove_diverged_files(playlist)
         parts = re.findall(r'#EXT-X-PART:DURATION=([\d.]+).*URI="([^?"]*)',
                            shared_playlist.rpartition("\nsegment-")[2])
         open_segment = OpenSegment(previous_number, sum(float(duration) for duration, _ in parts),
-                                   [name for _, name in parts], header_name, date)
+                                   [name for _, name in parts], header_name)
         self.open_segments[rendition] = max(self.open_segments.get(rendition, open_segment), open_segment)
         if "#EXT-X-ENDLIST" in playlist:
             self.ended_renditions.add(rendition)
@@ -135,18 +133,6 @@ class HlsHistory:
             [time - MEDIA_TIME_MARGIN_US for each in contents for time in each.beep_times],
             [error for each in contents for error in each.errors],
             max((each.audio_end_time for each in contents), default=0) - MEDIA_TIME_MARGIN_US)
-
-    def list_date_offsets_us(self, rendition: str) -> list[tuple[float, float]]:
-        """Returns each segment's first media time, and how far its date is ahead of that, in their order."""
-        files = [(segment.header_name, f"segment-{number}.m4s", segment.date)
-                 for number, segment in sorted(self.segments[rendition].items())]
-        if (last := self.open_segments.get(rendition)) and last.part_names:
-            files.append((last.header_name, last.part_names[0], last.date))
-        starts = [(read_start_time_us(self.files.get(rendition + header_name, b""),
-                                      self.files.get(rendition + name, b"")), date)
-                  for header_name, name, date in files]
-        return [(start_us, datetime.fromisoformat(date).timestamp() * 1e6 - start_us)
-                for start_us, date in starts if start_us is not None]
 
     def find_start_time_us(self, root: str) -> float:
         return min(self.decode_rendition(f"{root}video/").pictures, default=float("inf")) - MAX_TIME_ERROR_US
@@ -186,13 +172,13 @@ class HlsHistory:
                 if index != BLACK_INDEX and index not in map(second.pictures.get, nearby_times) and not (
                         first is content and is_reference_picture(bundles, time, index)):
                     yield Violation("hls_wrong_picture", f"{rendition} {time=} {index=} is {problem}")
-        offsets_us = self.list_date_offsets_us(rendition) or [(0, 0)]
+        # All parts of a short generation may be named by their content.
+        offsets_us = self.date_offsets_us[rendition] or set().union(*self.date_offsets_us.values())
         for frame in frames:
             time = frame.timestamp_us + MEDIA_TIME_MARGIN_US
-            date = time + next((offset for start, offset in reversed(offsets_us)
-                                if start - MAX_TIME_ERROR_US <= time), offsets_us[0][1])
-            if frame.flags & WITHHELD and not any(start - MAX_TIME_ERROR_US <= date <= end + MAX_TIME_ERROR_US
-                                                  for start, end in self.withheld_spans_us[rendition]):
+            if frame.flags & WITHHELD and not any(
+                    start - MAX_TIME_ERROR_US <= time + offset <= end + MAX_TIME_ERROR_US
+                    for start, end in self.withheld_spans_us[rendition] for offset in offsets_us):
                 yield Violation("hls_unmarked_fallback", f"{rendition} {frame[:4]}")
 
     def check_audio(self, rendition: str, frames: list[Unit],

@@ -26,9 +26,9 @@ FRAME_COUNT = 75
 WITHHELD_INDEX = FRAME_COUNT - 1
 PACKET_DURATION_US = 21_333
 EPOCH = (2, 5)
-DATE_RANGE = '#EXT-X-DATERANGE:START-DATE="1970-01-01T00:00:12.400Z",DURATION=0.100,X-CONTENT="withheld"\n'
-PLAYLIST = ('#EXT-X-MAP:URI="init-1.mp4"\n#EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:00:10.000Z\n'
-            f'{DATE_RANGE}#EXT-X-PART:DURATION=0.26667,URI="part-1.m4s?cluster=1"\n'
+DATE_RANGE = '#EXT-X-DATERANGE:START-DATE="2027-01-15T08:00:12.400Z",DURATION=0.100,X-CONTENT="withheld"\n'
+PLAYLIST = ('#EXT-X-MAP:URI="init-1.mp4"\n#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:10.000Z\n'
+            f'{DATE_RANGE}#EXT-X-PART:DURATION=0.26667,URI="part-10000000.m4s?cluster=1"\n'
             "#EXTINF:2.5,\nsegment-4.m4s\n")
 FRAGMENT_FORMAT = ("-output_ts_offset 10 -use_editlist 0 -avoid_negative_ts disabled "
                    "-movflags empty_moov+frag_discont -frag_duration 9000000 -f mp4")
