@@ -21,8 +21,8 @@ TEST(CuePoint, BecomesAJsonObjectInUtf8) {
       amf::encode_object({{"price", amf::encode_number(19.5)}, {"sku", amf::encode_null()}});
   const std::string argument = amf::encode_object(
       {{"name", amf::encode_string("\"\xff")}, {"time", amf::encode_number(3)}, {"parameters", parameters}});
-  for (const std::string& prefix : {""s, amf::encode_string("@setDataFrame")}) {
-    EXPECT_EQ(parse_cue_point(as_bytes(prefix + cue_point + argument)),
+  for (const std::string& prefix : {cue_point, amf::encode_string("@setDataFrame") + cue_point}) {
+    EXPECT_EQ(parse_cue_point(as_bytes(prefix + argument)),
               "{\"name\":\"\\\"\uFFFD\",\"parameters\":{\"price\":19.5,\"sku\":null},\"time\":3}");
   }
   EXPECT_EQ(parse_cue_point(as_bytes(cue_point + amf::encode_string("a"))), R"({"value":"a"})");

@@ -232,7 +232,7 @@ class HttpPortTest(unittest.TestCase):
         self.assertEqual(self.call_api("")["viewer_count"], 0)
         for _ in range(3):
             self.start_ffmpeg("-v", "error", "-i", url, *"-c copy -f null /dev/null".split())
-        wait_until(lambda: self.call_api("")["viewer_count"] == 3, "three viewers")
+        wait_until(lambda: int(self.call_api("")["viewer_count"]) == 3, "three viewers")
         report_url = self.base_url + "report?watch_ms=30000&freeze_count=1&freeze_ms=300&startup_ms="
         self.assertEqual([fetch(report_url + value, b"")[0] for value in ("-1", "90001", "250")],
                          [400, 400, 200])
