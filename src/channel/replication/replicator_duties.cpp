@@ -101,14 +101,17 @@ void Replicator::check_holders() {
   if (holder_timer_.is_late() != was_late) update_modes();
 }
 
-// A busy follower gets no further load in place of a holder that is only slow, unless it is the faster one.
+// In place of a holder that is only slow, a substitute must not add to its own overload or to a queue on this
+// node's link, unless it has proven to be the faster one.
 bool Replicator::should_substitute(const Follower& follower) const {
+  if (!holder_timer_.is_late() || !is_voter(log_.get_membership(), follower.node)) return false;
   const auto is_silent_holder = [this](const Follower& other) {
     return other.duty == ReplicaDuty::holder && is_healthy(other) && !environment_.is_responsive(other.node);
   };
-  return holder_timer_.is_late() && is_voter(log_.get_membership(), follower.node) &&
-         (!follower.is_busy || follower.synced_index > find_held_index() ||
-          std::ranges::any_of(followers_, is_silent_holder));
+  const bool has_capacity =
+      !follower.is_busy && environment_.network_delay <= ReplicationTiming::min_holder_lateness;
+  return has_capacity || follower.synced_index > find_held_index() ||
+         std::ranges::any_of(followers_, is_silent_holder);
 }
 
 void Replicator::update_modes() {
