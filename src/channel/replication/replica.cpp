@@ -153,8 +153,14 @@ void Replica::handle_tick() {
     damage_repair_->request_next_range();
   }
   if (auto* leadership = std::get_if<Leadership>(&state_)) {
-    if (!leadership->handle_tick()) become_leaderless(environment_.timing.get_election_timeout());
-    return;
+    if (leadership->handle_tick()) return;
+    // On a full link, TakeLeadership queues behind the entries. This node must not win again meanwhile.
+    const bool awaits_successor = environment_.work_budget.is_network_near_limit() &&
+                                  !placement_.replicas.empty() &&
+                                  placement_.replicas.front() != environment_.self &&
+                                  environment_.is_responsive(placement_.replicas.front());
+    return become_leaderless(awaits_successor ? environment_.timing.get_stall_timeout()
+                                              : environment_.timing.get_election_timeout());
   }
   if (auto* takeover = std::get_if<Takeover>(&state_))
     return run_takeover_step([&] { takeover->handle_tick(); });

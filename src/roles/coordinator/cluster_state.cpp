@@ -383,13 +383,13 @@ void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
   ReplicaDemand demand = channel.config ? compute_replica_demand(*channel.config) : ReplicaDemand{};
   if (!is_running) demand.kbps = demand.weight = 0;
 
-  // A standby keeps its disk space, because it stores the entries while another merger is away.
   const size_t copy_count = channel.config ? count_payload_copies(*channel.config) : replication_factor;
   const NodeId standby = channel.replicas.size() > copy_count ? channel.replicas.back() : NodeId::none;
   const auto reserve_capacity = [&](NodeId merger) -> MergerUsage& {
     MergerUsage& usage = node_statuses_[merger].usage;
     usage.replica_count += sign;
-    if (merger != standby) usage.demand.kbps += sign * demand.kbps;
+    usage.demand.kbps += sign * demand.kbps;
+    if (merger == standby) usage.standby_kbps += sign * demand.kbps;
     usage.demand.delay_bytes += sign * demand.delay_bytes;
     usage.demand.disk_bytes += sign * demand.disk_bytes;
     TRACKSPLIT_CHECK(usage.replica_count >= 0 && usage.demand.kbps >= 0 && usage.demand.disk_bytes >= 0);

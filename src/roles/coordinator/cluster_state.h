@@ -27,18 +27,23 @@ struct ReplicaDemand {
 ReplicaDemand compute_replica_demand(const ChannelConfig& config);
 
 struct MergerUsage {
-  /// Retiring replicas count for capacity, but not for `demand.weight`. Standbys do not count for
-  /// `demand.kbps`.
+  /// Retiring replicas count for capacity, but not for `demand.weight`.
   int64_t replica_count = 0;
   int64_t starting_count = 0;
   int64_t live_count = 0;
   ReplicaDemand demand;
+  /// The part of `demand.kbps` that flows only while another follower is late or away.
+  int64_t standby_kbps = 0;
   int64_t leader_count = 0;
   int64_t leader_weight = 0;
   /// Of the channels in which it is the first follower, which gets the payloads.
   int64_t follower_weight = 0;
   /// The number of channels that it shares with each other merger.
   std::map<NodeId, int64_t> replica_peers;
+
+  /// What counts against NodeEntry::max_kbps. Slow disks are often slow together, so for them standbys count
+  /// in full.
+  int64_t get_reserved_kbps() const { return demand.kbps - standby_kbps / 2; }
 };
 
 /// What the active coordinator knows of a node beyond its entry. It is not stored.

@@ -409,7 +409,7 @@ TEST_F(BandwidthShareTest, NewChannelsLeaveRoomForTheRepairOfAMerger) {
   EXPECT_EQ(count_replicas(*mergers_[1]), 0);
 }
 
-TEST_F(BandwidthShareTest, StandbyReservesNoBandwidth) {
+TEST_F(BandwidthShareTest, StandbyReservesHalfOfTheBandwidth) {
   policy_.payload_copy_count = 2;
   start_loaded_cluster(3, 1);
   const uint64_t max_kbps = compute_kbps(21);
@@ -420,8 +420,8 @@ TEST_F(BandwidthShareTest, StandbyReservesNoBandwidth) {
     wait_for_nodes();
   }
   EXPECT_FALSE(open_channels(40).empty());
-  // Each merger stores 14 channels, and a start needs room on all three.
-  EXPECT_NEAR(list_live_channels().size(), 19, 2);
+  // With three copies, 14 fit.
+  EXPECT_NEAR(list_live_channels().size(), 16, 1);
 }
 
 TEST_F(BandwidthShareTest, SpareZoneLeavesRoomForItsReplicasInTheOtherTwo) {

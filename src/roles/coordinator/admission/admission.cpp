@@ -198,7 +198,7 @@ const char* find_exhausted_resource(const ClusterState& state, const NodeEntry& 
   };
   const ReplicaDemand freed = released.value_or(ReplicaDemand{});
   if (!released && exceeds(status.usage.replica_count + 1, merger.max_item_count)) return "merger replicas";
-  if (exceeds(status.usage.demand.kbps + demand.kbps - freed.kbps, merger.max_kbps))
+  if (exceeds(status.usage.get_reserved_kbps() + demand.kbps - freed.kbps, merger.max_kbps))
     return "merger bandwidth";
   const int64_t disk_size = status.usage.demand.disk_bytes + demand.disk_bytes - freed.disk_bytes;
   if (exceeds(disk_size, merger.max_disk_bytes) ||

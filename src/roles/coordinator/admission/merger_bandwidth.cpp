@@ -29,12 +29,13 @@ const char* find_exhausted_share(const ClusterState& state, const NodeEntry& mer
                                                   state.get_policy().max_delay_memory_size))
     return "merger memory for delays";
   // The first channel is exempt, so that a small merger can still run one.
-  if (status.usage.demand.weight == 0) return nullptr;
+  if (status.usage.demand.kbps == 0) return nullptr;
   if (status.signal.get_network().is_overloaded() || state.network.is_exhausted())
     return "merger network (measured queueing delay)";
   const int64_t needed_kbps = status.usage.demand.kbps + demand.kbps;
   if (merger.max_kbps != 0 &&
-      needed_kbps > compute_admitted_kbps(merger.max_kbps, state.network.get_admitted_percent()))
+      status.usage.get_reserved_kbps() + demand.kbps >
+          compute_admitted_kbps(merger.max_kbps, state.network.get_admitted_percent()))
     return "merger bandwidth";
   if (status.signal.is_disk_bandwidth_confirmed() &&
       needed_kbps > compute_admitted_kbps(status.signal.get_disk_throughput().bandwidth_kbps))

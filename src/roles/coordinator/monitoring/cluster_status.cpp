@@ -36,7 +36,7 @@ json describe_node(const ClusterState& state, const NodeEntry& node) {
   if (node.role == Role::merger) {
     description["replica_count"] = status.usage.replica_count;
     description["leader_count"] = status.usage.leader_count;
-    description["reserved_kbps"] = status.usage.demand.kbps;
+    description["reserved_kbps"] = status.usage.get_reserved_kbps();
     description["reserved_disk_bytes"] = status.usage.demand.disk_bytes;
     if (status.storage) description["recovering_replica_count"] = status.storage->recovering_replica_count;
   }

@@ -27,6 +27,16 @@ bool can_lead(const ClusterState& state, const ChannelEntry& channel, NodeId mer
          !lacks_history && status.report_time >= status.connect_time;
 }
 
+/// Whether `source`, with `weight` less, would get a routine move from one more of its peers.
+bool provokes_return(const ClusterState& state, NodeId source, int64_t weight) {
+  const MergerUsage& usage = state.get_status(source).usage;
+  return std::ranges::any_of(usage.replica_peers, [&](const auto& item) {
+    const int64_t peer_weight = state.get_status(item.first).usage.leader_weight;
+    return is_imbalanced(peer_weight, usage.leader_weight - weight, weight) &&
+           !is_imbalanced(peer_weight, usage.leader_weight, weight);
+  });
+}
+
 bool is_improvement(const ClusterState& state, NodeId source, NodeId target, int64_t weight,
                     LeaderBalance balance) {
   const int64_t source_weight = state.get_status(source).usage.leader_weight;
@@ -43,7 +53,8 @@ bool is_improvement(const ClusterState& state, NodeId source, NodeId target, int
   // Links differ, and so do the channels' audiences. A merger with a free link may therefore get more than
   // the source keeps, but not so much that a routine move would return it.
   if (!state.had_busy_network(target))
-    return !is_imbalanced(target_weight + weight, source_weight - weight, weight);
+    return !is_imbalanced(target_weight + weight, source_weight - weight, weight) &&
+           (target_weight + 2 * weight <= source_weight || !provokes_return(state, source, weight));
   return target_weight + 2 * weight <= source_weight &&
          state.get_status(target).load.network_delay <= state.get_status(source).load.network_delay;
 }
