@@ -45,7 +45,7 @@ class Generator:
     def get_count(self, name: str) -> int:
         return self.counters.get(name, (0, 0))[0]
 
-    def wait_until(self, name: str, is_reached: Callable[[int], bool], timeout_s: float = 120) -> float:
+    def wait_until(self, name: str, is_reached: Callable[[int], bool], timeout_s: float = 60) -> float:
         """Return the time at which the counter got its value."""
         deadline = time.monotonic() + timeout_s
         while not is_reached((counter := self.counters.get(name, (0, 0)))[0]):
@@ -150,10 +150,12 @@ class Measurement:
         return self.generator.wait_for_count("sessions", self.arguments.nodes)
 
     def start_channels(self, count: int) -> None:
-        with self.measure_load(f"Start {count} channels"):
-            self.channel_count += count
-            self.generator.send_command(f"start {count}")
-            self.generator.wait_for_count("started", self.channel_count)
+        burst_count = self.arguments.burst_count
+        with self.measure_load(f"Start {count} channels, {min(count, burst_count)} at once"):
+            for first_index in range(0, count, burst_count):
+                self.channel_count += (next_count := min(burst_count, count - first_index))
+                self.generator.send_command(f"start {next_count}")
+                self.generator.wait_for_count("started", self.channel_count)
         time.sleep(2)
 
     def replace_nodes(self) -> None:
@@ -224,7 +226,7 @@ class Measurement:
         print("| Step | Result |\n| --- | --- |")
         print_row(f"Register {self.arguments.nodes} nodes", f"{self.wait_for_sessions() - start_time:.1f} s")
         time.sleep(4)
-        burst_count = min(1000, self.arguments.channels // 2)
+        burst_count = min(self.arguments.burst_count, self.arguments.channels // 2)
         self.start_channels(self.arguments.channels - burst_count)
         self.start_channels(burst_count)
         if "idle" in steps:
@@ -255,6 +257,7 @@ def main() -> None:
     parser.add_argument("build_directory", type=Path, help="with the programs tracksplit and control_load")
     parser.add_argument("--nodes", type=int, default=2000)
     parser.add_argument("--channels", type=int, default=20_000)
+    parser.add_argument("--burst-count", type=int, default=1000, help="channels that start at once")
     parser.add_argument("--threads", type=int, default=4, help="of the generator")
     parser.add_argument("--step-s", type=int, default=20)
     parser.add_argument("--call-count", type=int, default=500, help="for each admin call")

@@ -4,6 +4,7 @@
 
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
@@ -22,6 +23,7 @@ struct EtcdClient::Impl {
   /// Runs the asynchronous operation that `start` begins, and throws if it fails or passes `deadline`.
   template <class Start>
   void run_operation(std::chrono::steady_clock::time_point deadline, Start start) {
+    if (is_cancelled) throw std::runtime_error("cancelled");
     boost::system::error_code result;
     start([&result](boost::system::error_code error, auto&&...) { result = error; });
     context.restart();
@@ -49,11 +51,38 @@ struct EtcdClient::Impl {
                       [&](auto on_done) { tls_stream->async_handshake(TlsStream::client, on_done); });
       }
     }
+    const auto request = make_request(path, std::move(body));
+    return tls_stream ? exchange(*tls_stream, request, deadline) : exchange(socket, request, deadline);
+  }
+
+  http::request<http::string_body> make_request(const std::string& path, std::string body) const {
     http::request<http::string_body> request(http::verb::post, path, 11, std::move(body));
     request.set(http::field::host, address);
     if (!token.empty()) request.set(http::field::authorization, token);
     request.prepare_payload();
-    return tls_stream ? exchange(*tls_stream, request, deadline) : exchange(socket, request, deadline);
+    return request;
+  }
+
+  /// Each line of the response's body is a message.
+  template <class Stream>
+  void read_messages(Stream& stream, const http::request<http::string_body>& request, Duration timeout,
+                     const std::function<void(const nlohmann::json&)>& on_message) {
+    const auto get_deadline = [&] { return std::chrono::steady_clock::now() + timeout; };
+    run_operation(get_deadline(), [&](auto on_done) { http::async_write(stream, request, on_done); });
+    boost::beast::flat_buffer buffer;
+    buffer.reserve(size_t{64} * 1024);
+    http::response_parser<http::string_body> parser;
+    parser.body_limit(UINT64_MAX);
+    std::string& body = parser.get().body();
+    while (!parser.is_done() && body.size() <= max_response_size) {
+      size_t scanned_size = body.size();
+      run_operation(get_deadline(),
+                    [&](auto on_done) { http::async_read_some(stream, buffer, parser, on_done); });
+      for (size_t end = 0; (end = body.find('\n', std::exchange(scanned_size, 0))) != std::string::npos;) {
+        on_message(nlohmann::json::parse(std::string_view(body).substr(0, end)));
+        body.erase(0, end + 1);
+      }
+    }
   }
 
   template <class Stream>
@@ -81,6 +110,7 @@ struct EtcdClient::Impl {
   nlohmann::json login;
   std::string token;
   bool verifies_host = false;
+  std::atomic<bool> is_cancelled = false;
   asio::io_context context;
   asio::ip::tcp::socket socket{context};
   std::optional<asio::ssl::context> tls_context;
@@ -116,6 +146,29 @@ nlohmann::json EtcdClient::send_request(const std::string& path, const nlohmann:
     impl_->socket.close(ignored);
     throw EtcdError(fmt::format("{}: {}", path, error.what()));
   }
+}
+
+void EtcdClient::follow_stream(const std::string& path, const nlohmann::json& request, Duration timeout,
+                               const std::function<void(const nlohmann::json&)>& on_message) {
+  std::string cause = "the stream has ended";
+  try {
+    const auto message = impl_->make_request(path, request.dump());
+    impl_->tls_stream ? impl_->read_messages(*impl_->tls_stream, message, timeout, on_message)
+                      : impl_->read_messages(impl_->socket, message, timeout, on_message);
+  } catch (const std::exception& error) {
+    cause = error.what();
+  }
+  boost::system::error_code ignored;
+  impl_->socket.close(ignored);
+  throw EtcdError(fmt::format("{}: {}", path, cause));
+}
+
+void EtcdClient::cancel_requests() {
+  impl_->is_cancelled = true;
+  asio::post(impl_->context, [impl = impl_.get()] {
+    boost::system::error_code ignored;
+    impl->socket.close(ignored);
+  });
 }
 
 void require_supported_etcd(const std::string& source, const std::string& text) {

@@ -38,6 +38,12 @@ class EtcdClient {
 
   /// Posts `request` to `path`, such as "/v3/kv/range". Throws EtcdError.
   nlohmann::json send_request(const std::string& path, const nlohmann::json& request, Duration timeout);
+  /// Posts `request` on the connection of the previous request, and passes each message of the endless
+  /// response to `on_message`. Throws EtcdError when the response ends, or is silent for `timeout`.
+  [[noreturn]] void follow_stream(const std::string& path, const nlohmann::json& request, Duration timeout,
+                                  const std::function<void(const nlohmann::json&)>& on_message);
+  /// Makes the current request and all later ones fail. Any thread may call it.
+  void cancel_requests();
 
  private:
   struct Impl;

@@ -38,20 +38,22 @@ std::string decode_field(const json& entry, const char* name) {
   return bytes;
 }
 
+void append_entry(const std::string& prefix, StoreContents& contents, const json& entry) {
+  std::string key = decode_field(entry, "key").substr(prefix.size());
+  std::string value = decode_field(entry, "value");
+  if (key == leader_key) {
+    contents.leader.revision += std::stoll(entry.at("mod_revision").get<std::string>());
+    contents.leader.value = std::move(value);
+  } else if (key == generation_key) {
+    contents.leader.revision += std::stoll(value) * revisions_per_generation;
+  } else {
+    contents.entries.push_back({std::move(key), std::move(value)});
+  }
+}
+
 void append_range(const std::string& prefix, StoreContents& contents, const json& range) {
   if (!range.contains("kvs")) return;
-  for (const json& entry : range["kvs"]) {
-    std::string key = decode_field(entry, "key").substr(prefix.size());
-    std::string value = decode_field(entry, "value");
-    if (key == leader_key) {
-      contents.leader.revision += std::stoll(entry.at("mod_revision").get<std::string>());
-      contents.leader.value = std::move(value);
-    } else if (key == generation_key) {
-      contents.leader.revision += std::stoll(value) * revisions_per_generation;
-    } else {
-      contents.entries.push_back({std::move(key), std::move(value)});
-    }
-  }
+  for (const json& entry : range["kvs"]) append_entry(prefix, contents, entry);
 }
 
 /// Returns the limit for the page that follows `entries`. It grows gradually, because a small page says
@@ -165,6 +167,37 @@ StoreContents EtcdMetadata::read_contents() {
       return contents;
     }
   }
+}
+
+void EtcdMetadata::follow_contents(const std::function<void(StoreContents)>& on_change) {
+  if (read_leader(page_timeout).revision == 0) throw EtcdError("the namespace has no leader record yet");
+  StoreContents contents = read_contents();
+  const int64_t revision = contents.leader.revision % revisions_per_generation;
+  const int64_t generation_start = contents.leader.revision - revision;
+  on_change(std::move(contents));
+  const json request{{"create_request",
+                      {{"key", absl::Base64Escape(prefix_)},
+                       {"range_end", absl::Base64Escape(prefix_ + '\xff')},
+                       {"start_revision", revision + 1}}}};
+  // Every transaction writes the leader record, and the leader renews it several times a second.
+  client_.follow_stream("/v3/watch", request, page_timeout, [&](const json& message) {
+    const json& result = message.at("result");
+    if (result.value("canceled", false)) throw EtcdError(result.dump());
+    if (!result.contains("events")) return;
+    // A message has whole transactions.
+    const json& events = result["events"];
+    StoreContents changes;
+    for (auto event = events.begin(); event != events.end(); ++event) {
+      append_entry(prefix_, changes, event->at("kv"));
+      const auto next = std::next(event);
+      if (next != events.end() && next->at("kv").at("mod_revision") == event->at("kv").at("mod_revision"))
+        continue;
+      if (changes.leader.revision == 0 || changes.leader.revision >= revisions_per_generation)
+        throw EtcdError("no coordinator has made this change");
+      changes.leader.revision += generation_start;
+      on_change(std::exchange(changes, {}));
+    }
+  });
 }
 
 LeaderRecord EtcdMetadata::commit_transaction(const StoreTransaction& transaction, Duration timeout) {

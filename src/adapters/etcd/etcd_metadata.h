@@ -27,6 +27,9 @@ class EtcdMetadata {
   LeaderRecord read_leader(Duration timeout);
   /// Reads all pages at one revision.
   StoreContents read_contents();
+  /// Passes the contents to `on_change`, and then the writes of each later transaction, until it throws.
+  [[noreturn]] void follow_contents(const std::function<void(StoreContents)>& on_change);
+  void cancel_requests() { client_.cancel_requests(); }
   /// Returns the leader record after the transaction, whether or not it was applied.
   LeaderRecord commit_transaction(const StoreTransaction& transaction, Duration timeout);
   /// Fills an empty cluster, and leaves the leader record vacant. Its revision stays zero until all is

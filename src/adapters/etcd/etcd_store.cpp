@@ -8,7 +8,7 @@
 #include <deque>
 #include <thread>
 
-#include "adapters/etcd/etcd_metadata.h"
+#include "adapters/etcd/etcd_mirror.h"
 #include "base/core/timing.h"
 
 namespace tracksplit {
@@ -115,19 +115,27 @@ class EtcdStore::Worker {
 };
 
 EtcdStore::EtcdStore(Runtime& runtime, EtcdStoreOptions options)
-    : worker_(std::make_unique<Worker>(runtime, options)),
+    : is_member_serving_(options.is_member_serving),
+      mirror_(std::make_unique<EtcdMirror>(options.endpoints)),
+      worker_(std::make_unique<Worker>(runtime, options)),
       contents_worker_(std::make_unique<Worker>(runtime, std::move(options))) {}
 
 EtcdStore::~EtcdStore() = default;
 
 void EtcdStore::read_leader(LeaderHandler on_done) {
+  mirror_->set_enabled(!is_member_serving_ || is_member_serving_());
   worker_->submit_operation(
       [](EtcdMetadata& member, Duration timeout) { return member.read_leader(timeout); }, std::move(on_done));
 }
 
 void EtcdStore::read_contents(ContentsHandler on_done) {
-  contents_worker_->submit_operation([](EtcdMetadata& member, Duration) { return member.read_contents(); },
-                                     std::move(on_done));
+  contents_worker_->submit_operation(
+      [mirror = mirror_.get()](EtcdMetadata& member, Duration timeout) {
+        std::optional<StoreContents> contents =
+            mirror->wait_for_contents(member.read_leader(timeout).value, max_timeout);
+        return contents ? *std::move(contents) : member.read_contents();
+      },
+      std::move(on_done));
 }
 
 void EtcdStore::commit(StoreTransaction transaction, LeaderHandler on_done) {

@@ -6,6 +6,8 @@
 
 namespace tracksplit {
 
+class EtcdMirror;
+
 struct EtcdStoreOptions {
   /// Members of one cluster. After a failed request, the store uses the next.
   std::vector<EtcdEndpoint> endpoints;
@@ -17,7 +19,7 @@ struct EtcdStoreOptions {
 
 /// The MetadataStore in etcd. Requests run in order on a thread of its own. While the caller is late with its
 /// next transaction, that thread renews the leader record, so that a busy event loop does not cost the
-/// leadership.
+/// leadership. From the first read_leader on, an EtcdMirror has the contents ready.
 class EtcdStore final : public MetadataStore {
  public:
   /// `runtime` must outlive the store.
@@ -30,8 +32,11 @@ class EtcdStore final : public MetadataStore {
 
  private:
   class Worker;
+  std::function<bool()> is_member_serving_;
+  std::unique_ptr<EtcdMirror> mirror_;
   std::unique_ptr<Worker> worker_;
-  /// A large directory takes seconds to read, during which `worker_` must renew the leader record.
+  /// Without the mirror, a large directory takes seconds to read, during which `worker_` must renew the
+  /// leader record.
   std::unique_ptr<Worker> contents_worker_;
 };
 

@@ -1,4 +1,4 @@
-// The renewal of the leader record, on one member of the real etcd.
+// The renewal of the leader record and the mirror of the contents, on one member of the real etcd.
 
 #include "adapters/etcd/etcd_store.h"
 
@@ -6,7 +6,7 @@
 
 #include <thread>
 
-#include "adapters/etcd/etcd_metadata.h"
+#include "adapters/etcd/etcd_mirror.h"
 #include "app/config/default_addresses.h"
 #include "app/launcher/port_allocator.h"
 #include "app/launcher/temporary_directory.h"
@@ -20,11 +20,14 @@ constexpr Duration timeout = 60s;
 
 class EtcdStoreTest : public testing::Test {
  protected:
-  void SetUp() override {
+  void SetUp() override { start_etcd("etcd"); }
+
+  void start_etcd(const std::string& directory_name) {
+    etcd_.reset();
     const std::string url = "http://" + endpoint_.address;
     const std::string peer_url = "http://" + get_loopback_address(ports_.get_port("peer"));
     etcd_.emplace(std::vector<std::string>{find_program("etcd"), "--max-txn-ops=1024",
-                                           "--data-dir=" + (directory_.get_path() / "etcd").string(),
+                                           "--data-dir=" + (directory_.get_path() / directory_name).string(),
                                            "--listen-client-urls=" + url, "--advertise-client-urls=" + url,
                                            "--listen-peer-urls=" + peer_url,
                                            "--initial-advertise-peer-urls=" + peer_url,
@@ -54,6 +57,20 @@ class EtcdStoreTest : public testing::Test {
     return current;
   }
 
+  /// Returns the entries of `mirror` once it has the transaction of `leader_value`.
+  static std::map<std::string, std::string> wait_for_entries(EtcdMirror& mirror,
+                                                             const std::string& leader_value) {
+    std::optional<StoreContents> contents;
+    for (Duration time{}; time < timeout && !contents; time += 40ms) {
+      std::this_thread::sleep_for(20ms);
+      contents = mirror.wait_for_contents(leader_value, 20ms);
+    }
+    std::map<std::string, std::string> entries;
+    for (const StoreWrite& entry : contents.value().entries) entries[entry.key] = entry.value;
+    entries.erase("owner");
+    return entries;
+  }
+
   TemporaryDirectory directory_;
   PortAllocator ports_{directory_.get_path() / "ports"};
   EtcdEndpoint endpoint_{get_loopback_address(ports_.get_port("client"))};
@@ -81,6 +98,32 @@ TEST_F(EtcdStoreTest, DeposedLeaderNeitherRenewsNorCommits) {
   EXPECT_EQ(commit_transaction({first.revision, "second", {{"key", "value"}}, "first"}).revision,
             current.revision);
   for (const StoreWrite& entry : standby_.read_contents().entries) EXPECT_NE(entry.key, "key");
+}
+
+TEST_F(EtcdStoreTest, MirrorFollowsWritesAndDeletions) {
+  const LeaderRecord first = commit_transaction({0, "first", {{"a/1", "old"}, {"a/2", "deleted"}}});
+  EtcdMirror mirror({endpoint_});
+  mirror.set_enabled(true);
+  using Entries = std::map<std::string, std::string>;
+  EXPECT_EQ(wait_for_entries(mirror, "first"), (Entries{{"a/1", "old"}, {"a/2", "deleted"}}));
+  const std::string large_value(max_batch_size, '\n');
+  commit_transaction({first.revision, "second", {{"a/1", "new"}, {"a/2", ""}, {"b", large_value}}, "first"});
+  commit_transaction({first.revision, "third", {{"c", "last"}}, "second"});
+  // A mirror that had to read the contents again would not have seen this value.
+  EXPECT_EQ(wait_for_entries(mirror, "second").at("b"), large_value);
+  EXPECT_TRUE(wait_for_entries(mirror, "third") ==
+              (Entries{{"a/1", "new"}, {"b", large_value}, {"c", "last"}}));
+  EXPECT_FALSE(mirror.wait_for_contents("unwritten", 50ms));
+}
+
+TEST_F(EtcdStoreTest, MirrorKeepsNothingOfAReplacedCluster) {
+  commit_transaction({0, "first", {{"old", "value"}}});
+  EtcdMirror mirror({endpoint_});
+  mirror.set_enabled(true);
+  EXPECT_TRUE(wait_for_entries(mirror, "first").contains("old"));
+  start_etcd("empty");
+  commit_transaction({0, "second", {{"new", "value"}}});
+  EXPECT_EQ(wait_for_entries(mirror, "second"), (std::map<std::string, std::string>{{"new", "value"}}));
 }
 
 }  // namespace
