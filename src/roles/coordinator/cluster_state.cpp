@@ -372,15 +372,17 @@ void ClusterState::store_channel(ChannelEntry channel) {
   // An adopted entry may have higher ids, and take_changes can commit a generation before the counter.
   reserve_channel_id(channel.id);
   if (!channel.generations.empty()) reserve_channel_id(channel.generations.back().id);
-  update_usage(channel, 1);
   channel_statuses_.try_emplace(channel.id, ChannelStatus{.state_time = now_, .placement_time = now_});
+  get_status(channel.id).demand = channel.config ? compute_replica_demand(*channel.config) : ReplicaDemand{};
+  update_usage(channel, 1);
   changed_channels_.insert(channel.id);
   view_.put_channel(std::move(channel));
 }
 
 void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
+  sign > 0 ? index_.add_channel(channel) : index_.remove_channel(channel);
   const bool is_running = channel.state == ChannelState::starting || channel.state == ChannelState::live;
-  ReplicaDemand demand = channel.config ? compute_replica_demand(*channel.config) : ReplicaDemand{};
+  ReplicaDemand demand = get_status(channel.id).demand;
   if (!is_running) demand.kbps = demand.weight = 0;
 
   const size_t copy_count = channel.config ? count_payload_copies(*channel.config) : replication_factor;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <functional>
 
 #include "adapters/directory/directory_view.h"
@@ -7,6 +9,7 @@
 #include "protocol/peer/activity_messages.h"
 #include "protocol/stored/cluster_event.h"
 #include "roles/coordinator/admission/network_capacity.h"
+#include "roles/coordinator/channel_index.h"
 #include "roles/coordinator/cluster_policy.h"
 #include "roles/coordinator/metadata/intent_store.h"
 #include "roles/coordinator/nodes/load_signal.h"
@@ -102,6 +105,8 @@ struct ChannelStatus {
   Instant placement_time;
   /// Until then, a leader other than the preferred one is expected to hand over.
   Instant handover_deadline;
+  /// Of its configuration; zero without one.
+  ReplicaDemand demand;
 };
 
 /// A vote and the first commit take up to three syncs. With these, a takeover is faster than a failover.
@@ -131,6 +136,9 @@ class ClusterState {
  public:
   ClusterState(ClusterPolicy policy, DirectoryUpdate committed_snapshot, IntentStore intents = {});
 
+  ClusterState(const ClusterState&) = delete;
+  ClusterState& operator=(const ClusterState&) = delete;
+
   /// The clock for the active coordinator's decisions. It starts at zero with the election, and does not
   /// advance while the coordinator cannot commit, so its own outage causes no timeout of a node or a channel.
   Instant now() const { return now_; }
@@ -143,6 +151,7 @@ class ClusterState {
   /// Applies to the broadcasts that start from now on.
   void set_pipelines(std::vector<PipelineConfig> pipelines) { policy_.pipelines = std::move(pipelines); }
   const DirectoryView& get_view() const { return view_; }
+  const ChannelIndex& get_index() const { return index_; }
   IntentStore& get_intents() { return intents_; }
   const IntentStore& get_intents() const { return intents_; }
   const PoolUsage& get_pool_usage(Source pool) const { return pools_[pool]; }
@@ -261,6 +270,7 @@ class ClusterState {
   ClusterPolicy policy_;
   Instant now_;
   DirectoryView view_;
+  ChannelIndex index_{view_};
   IntentStore intents_;
   ChannelId next_channel_id_;
   ChannelId taken_next_channel_id_;
@@ -276,8 +286,9 @@ class ClusterState {
   mutable std::optional<ZoneLayout> layout_;
   std::set<ChannelId> changed_channels_;
   std::set<ChannelId> forgotten_channels_;
-  std::map<NodeId, NodeStatus> node_statuses_;
-  std::map<ChannelId, ChannelStatus> channel_statuses_;
+  // Never iterated, so that a simulation replays exactly.
+  absl::node_hash_map<NodeId, NodeStatus> node_statuses_;
+  absl::node_hash_map<ChannelId, ChannelStatus> channel_statuses_;
   PerSource<PoolUsage> pools_;
   /// Of one replica of each starting or live channel.
   ReplicaDemand running_demand_;

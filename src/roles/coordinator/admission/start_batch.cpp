@@ -55,6 +55,32 @@ const PerSource<PoolSummary>& StartBatch::get_pools() {
   return *pools_;
 }
 
+ChannelConfig StartBatch::choose_usual_lanes(const ChannelConfig& config) {
+  auto choice =
+      std::ranges::find_if(usual_lanes_, [&](const LaneChoice& item) { return item.is_for(config); });
+  if (choice == usual_lanes_.end()) {
+    choice = usual_lanes_.insert(choice, {config.tracks, config.request.rates.video,
+                                          choose_lanes(config, get_video_capacity(), {}).tracks});
+  }
+  ChannelConfig result = config;
+  result.tracks = choice->tracks;
+  return result;
+}
+
+std::vector<TrackConfig> StartBatch::choose_fitting_tracks(const ChannelConfig& config) {
+  auto choice =
+      std::ranges::find_if(fitting_lanes_, [&](const LaneChoice& item) { return item.is_for(config); });
+  if (choice == fitting_lanes_.end()) {
+    choice = fitting_lanes_.insert(choice, {config.tracks, config.request.rates.video});
+  } else {
+    ChannelConfig candidate = config;
+    candidate.tracks = choice->tracks;
+    if (!check_processor_capacity(candidate)) return choice->tracks;
+  }
+  return choice->tracks =
+             choose_lanes(config, get_video_capacity(), state_.get_pool_usage(Source::video)).tracks;
+}
+
 std::optional<Error> StartBatch::check_processor_capacity(const ChannelConfig& config) {
   return tracksplit::check_processor_capacity(state_, get_pools(), config, {});
 }

@@ -26,6 +26,10 @@ class StartBatch {
 
   const ProcessorCapacity& get_video_capacity() { return get_pools().video.capacity; }
   /// These two are like the free functions.
+  /// Returns `config` with the lanes for an empty pool.
+  ChannelConfig choose_usual_lanes(const ChannelConfig& config);
+  /// Returns the tracks of `config` with the lanes for the space that is free now.
+  std::vector<TrackConfig> choose_fitting_tracks(const ChannelConfig& config);
   std::optional<Error> check_processor_capacity(const ChannelConfig& config);
   std::variant<std::vector<NodeId>, Error> choose_replicas(const ReplicaDemand& demand, NodeId ingest);
   /// Returns a node that must report its load before a channel of `config` starts, or none if admission can
@@ -35,6 +39,17 @@ class StartBatch {
   void record_start(const ChannelEntry& channel, NodeId ingest);
 
  private:
+  /// The search for lanes is most of a start's cost, and the starts of a burst mostly have equal tracks.
+  struct LaneChoice {
+    std::vector<TrackConfig> unsplit_tracks;
+    SourceRate video_rate;
+    std::vector<TrackConfig> tracks;
+
+    bool is_for(const ChannelConfig& config) const {
+      return video_rate == config.request.rates.video && unsplit_tracks == config.tracks;
+    }
+  };
+
   const PerSource<PoolSummary>& get_pools();
   NodeId find_unmeasured_processor();
   /// Counts the batch's starts against the window of each processor.
@@ -47,6 +62,8 @@ class StartBatch {
   std::optional<PerSource<PoolSummary>> pools_;
   std::optional<PerSource<PoolWindow>> windows_;
   std::optional<MergerShortlist> shortlist_;
+  std::vector<LaneChoice> usual_lanes_;
+  std::vector<LaneChoice> fitting_lanes_;
 };
 
 }  // namespace tracksplit

@@ -101,7 +101,7 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, NodeId ingest
   Start start{.ingest = ingest, .request_time = state_.now()};
   try {
     start.unsplit_config = make_broadcast_config(state_, request, ingest == NodeId::none);
-    start.config = choose_lanes(*start.unsplit_config, take_batch_turn().get_video_capacity(), {});
+    start.config = take_batch_turn().choose_usual_lanes(*start.unsplit_config);
   } catch (const std::invalid_argument& error) {
     return on_open(Error{.code = ErrorCode::invalid_request, .message = error.what()});
   }
@@ -277,11 +277,7 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start, StartBatch& bat
     return make_capacity_refusal("directory", fmt::format("max_channel_count={}", max_channel_count));
   }
   if (auto refusal = check_ingest_capacity(state_, start.ingest)) return refusal;
-  if (start.unsplit_config) {
-    start.config.tracks =
-        choose_lanes(*start.unsplit_config, batch.get_video_capacity(), state_.get_pool_usage(Source::video))
-            .tracks;
-  }
+  if (start.unsplit_config) start.config.tracks = batch.choose_fitting_tracks(*start.unsplit_config);
   if (auto refusal = batch.check_processor_capacity(start.config)) return refusal;
   auto placement = batch.choose_replicas(compute_replica_demand(start.config), start.ingest);
   if (const Error* refusal = std::get_if<Error>(&placement)) return *refusal;

@@ -27,6 +27,10 @@ bool affects_quorum(const ChannelEntry& channel, Predicate is_affected) {
   return 2 * std::ranges::count_if(channel.replicas, is_affected) >= std::ssize(channel.replicas);
 }
 
+ChannelList list_channels(const ClusterState& state, const std::map<NodeId, int64_t>& limits) {
+  return state.get_index().list_by_merger([&](NodeId merger) { return limits.contains(merger); });
+}
+
 /// Whether another merger has capacity for the replica of `channel` on `source`.
 bool can_move_replica(const ClusterState& state, const ChannelEntry& channel, NodeId source) {
   if (!channel.config) return false;
@@ -53,9 +57,9 @@ DiskSpaceShedder::Actions DiskSpaceShedder::plan_actions() {
     needed_sizes[merger] = 0;
     if (state_.get_status(merger).load.disk.is_full) full_times_.try_emplace(merger, state_.now());
   }
-  for (const auto& [id, channel] : state_.get_view().get_channels()) {
-    const int64_t size = compute_min_size(channel);
-    for (const NodeId merger : channel.replicas) needed_sizes[merger] += size;
+  for (const ChannelEntry* channel : list_channels(state_, limits)) {
+    const int64_t size = compute_min_size(*channel);
+    for (const NodeId merger : channel->replicas) needed_sizes[merger] += size;
   }
   Actions actions;
   expire_ended_channels(limits, needed_sizes, actions);
@@ -87,8 +91,11 @@ void DiskSpaceShedder::expire_ended_channels(const Sizes& limits, const Sizes& n
     return full_times_.contains(merger) ||
            (limits.contains(merger) && 2 * needed_sizes.at(merger) > limits.at(merger));
   };
-  for (const auto& [id, channel] : state_.get_view().get_channels()) {
-    if (channel.state < ChannelState::stopping || !channel.config || !affects_quorum(channel, is_blocked))
+  for (const ChannelEntry* entry : list_channels(state_, limits)) {
+    const ChannelEntry& channel = *entry;
+    const ChannelId id = channel.id;
+    if (channel.state < ChannelState::stopping || !channel.config ||
+        !affects_quorum(channel, is_blocked))
       continue;
     const Duration age = state_.now() - state_.get_status(id).state_time;
     if (age < compute_max_viewer_delay(*channel.config) + min_retention) {
@@ -102,10 +109,8 @@ void DiskSpaceShedder::expire_ended_channels(const Sizes& limits, const Sizes& n
 }
 
 void DiskSpaceShedder::end_lowest_channels(const Sizes& limits, Actions& actions) const {
-  std::vector<const ChannelEntry*> channels;
-  for (const auto& [id, channel] : state_.get_view().get_channels()) {
-    if (channel.state == ChannelState::live) channels.push_back(&channel);
-  }
+  ChannelList channels = list_channels(state_, limits);
+  std::erase_if(channels, [](const ChannelEntry* channel) { return channel->state != ChannelState::live; });
   std::ranges::sort(channels, {}, [](const ChannelEntry* channel) { return get_channel_rank(*channel); });
   Sizes kept_sizes;
   for (const ChannelEntry* channel : channels) {

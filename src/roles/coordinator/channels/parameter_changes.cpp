@@ -76,7 +76,8 @@ void ParameterChanges::handle_report(const ChannelReport& report) {
 }
 
 void ParameterChanges::adopt_changes() {
-  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+  for (const ChannelId id : state_.get_index().get_changing_ids()) {
+    const ChannelEntry& channel = *state_.get_view().find_channel(id);
     if (channel.config && channel.config->parameter_change.is_pending())
       pending_changes_.try_emplace(id, PendingChange{state_.now()});
   }
@@ -84,10 +85,7 @@ void ParameterChanges::adopt_changes() {
 
 void ParameterChanges::check_timeouts() {
   // An election or a restore brings changes that no handler here has started. They only need their timeout.
-  if (state_.now() >= next_adoption_time_) {
-    next_adoption_time_ = state_.now() + parameter_change_timeout / 10;
-    adopt_changes();
-  }
+  adopt_changes();
   for (auto item = pending_changes_.begin(); item != pending_changes_.end();) {
     const auto& [id, pending] = *item++;
     const ChannelEntry* entry = state_.get_view().find_channel(id);

@@ -44,7 +44,6 @@ class ParameterChanges {
   ClusterState& state_;
   const ChannelMonitor& monitor_;
   std::map<ChannelId, PendingChange> pending_changes_;
-  Instant next_adoption_time_;
 };
 
 }  // namespace tracksplit

@@ -53,7 +53,7 @@ void ChannelMonitor::add_report(NodeId node, const ReportActivity& report, Insta
     const ChannelEntry* channel = state_.get_view().find_channel(output.channel);
     if (ChannelHealth* health = find_or_add_health(channel, now)) {
       health->add_report(output, now);
-      health->update_problems(now);
+      update_problems(output.channel, *health, now);
     }
   }
   for (const EndedAudience& audience : report.ended_audiences)
@@ -65,7 +65,7 @@ void ChannelMonitor::add_report(NodeId node, const ReportActivity& report, Insta
   for (const PublisherActivity& publisher : report.publishers) {
     if (const auto item = healths_.find(publisher.channel); item != healths_.end()) {
       item->second.add_report(publisher, node, now);
-      item->second.update_problems(now);
+      update_problems(item->first, item->second, now);
     }
   }
 }
@@ -91,14 +91,19 @@ ReplicaHealth ChannelMonitor::assess_replicas(const ChannelEntry& channel) const
   return health;
 }
 
-float ChannelMonitor::compute_late_share() const {
+void ChannelMonitor::update_problems(ChannelId id, ChannelHealth& health, Instant now) {
   using enum ChannelProblem;
   constexpr std::array late_problems{stalled, suspended, falling_behind, lagging};
-  const auto late_count = std::ranges::count_if(healths_, [&](const auto& item) {
-    const std::vector<ChannelProblem>& problems = item.second.get_problems();
-    return std::ranges::find_first_of(problems, late_problems) != problems.end();
-  });
-  return static_cast<float>(late_count) / static_cast<float>(std::max<size_t>(healths_.size(), 1));
+  health.update_problems(now);
+  if (std::ranges::find_first_of(health.get_problems(), late_problems) != health.get_problems().end()) {
+    late_channels_.insert(id);
+  } else {
+    late_channels_.erase(id);
+  }
+}
+
+float ChannelMonitor::compute_late_share() const {
+  return static_cast<float>(late_channels_.size()) / static_cast<float>(std::max<size_t>(healths_.size(), 1));
 }
 
 void ChannelMonitor::check_channels(Instant now) {
@@ -116,6 +121,7 @@ void ChannelMonitor::check_channels(Instant now) {
     const bool is_needed =
         is_live(channel) || (channel != nullptr && channel->config &&
                              item->second.is_input_delayed(compute_max_viewer_delay(*channel->config), now));
+    if (!is_needed) late_channels_.erase(item->first);
     item = is_needed ? std::next(item) : healths_.erase(item);
   }
   std::erase_if(viewer_reports_,
@@ -135,7 +141,7 @@ void ChannelMonitor::check_channels(Instant now) {
     if (health == nullptr) continue;
     health->set_has_edge(has_edge);
     health->set_replicas(assess_replicas(channel), now);
-    health->update_problems(now);
+    update_problems(id, *health, now);
     if (changed_incidents_.size() < max_write_count) announce_changes(channel, *health, now);
   }
 }

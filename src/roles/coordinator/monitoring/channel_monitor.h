@@ -53,6 +53,7 @@ class ChannelMonitor {
   };
 
   /// Returns null unless the channel is live.
+  void update_problems(ChannelId id, ChannelHealth& health, Instant now);
   ChannelHealth* find_or_add_health(const ChannelEntry* channel, Instant now);
   /// Without those of HLS.
   std::optional<uint32_t> count_connected_viewers(const ChannelEntry& channel) const;
@@ -62,6 +63,7 @@ class ChannelMonitor {
   ClusterState& state_;
   /// Of live channels, and of others while their delay holds output.
   std::map<ChannelId, ChannelHealth> healths_;
+  std::set<ChannelId> late_channels_;
   /// The recent reports of ended channels, by edge.
   std::map<std::pair<ChannelId, NodeId>, ViewerReport> viewer_reports_;
   PlaybackStatistics playbacks_;

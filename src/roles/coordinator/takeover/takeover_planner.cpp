@@ -78,10 +78,12 @@ void TakeoverPlanner::check_channels() {
   if (!outages_.empty()) probe_.probe_mergers(registry_.is_link_state_known());
 
   const std::map<ChannelId, Instant> previous_times = std::exchange(abandon_times_, {});
-  for (const auto& [id, channel] : view.get_channels()) {
+  const auto is_lost = [this](NodeId merger) { return state_.get_node_state(merger) == NodeState::lost; };
+  for (const ChannelEntry* entry : state_.get_index().list_by_merger(is_lost)) {
+    const ChannelEntry& channel = *entry;
+    const ChannelId id = channel.id;
     if (channel.state == ChannelState::starting || channel.is_log_lost ||
-        state_.get_node_state(channel.replicas.front()) != NodeState::lost ||
-        !list_remaining_holders(channel, view.get_nodes()).empty())
+        !is_lost(channel.replicas.front()) || !list_remaining_holders(channel, view.get_nodes()).empty())
       continue;
     // A publisher that returns continues the broadcast from its ring, unless the configuration is gone too.
     const Instant time = previous_times.contains(id) ? previous_times.at(id) : state_.now();
