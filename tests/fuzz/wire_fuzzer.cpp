@@ -66,7 +66,7 @@ constexpr std::array message_checks{&check_round_trip<Messages>...};
 constexpr auto all_message_checks = message_checks<
     Error, Heartbeat, PublishRequest, PublishAccepted, PublishUnit, PublishAck, PublishEnd, WatchRequest,
     WatchAccepted, Bundle, WatchEnded, RegisterNode, RedirectNode, DirectoryUpdate, ChannelConfigNotice,
-    FetchView, OpenChannel, OpenChannelReply, ReportChannel, RequestTakeover, ReportLoad, DrainNode,
+    FetchDirectory, FetchedDirectory, OpenChannel, OpenChannelReply, ReportChannel, RequestTakeover, ReportLoad, DrainNode,
     AdminRequest, AdminReply, OfferLease, ResumeLease, DetachLease, ReserveLease, LeaseAccepted, LeaseRefused,
     ReleaseLease, Work, WorkResult, ProbeLease, LeaseWarm, FlushLease, PauseLease, ProcessorLoad, Hello,
     StatusRequest, StatusReply, SilenceReport, Append, AppendReply, VoteRequest, VoteReply, TakeLeadership,

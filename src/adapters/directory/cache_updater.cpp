@@ -36,7 +36,8 @@ bool CacheUpdater::update_mergers() {
     if (node.role == Role::merger) mergers.push_back({id, node.peer_address});
   }
   const auto is_cached = [this](const DirectoryCache::Merger& merger) {
-    return std::ranges::find(cache_.mergers, merger) != cache_.mergers.end();
+    const auto found = std::ranges::lower_bound(cache_.mergers, merger.id, {}, &DirectoryCache::Merger::id);
+    return found != cache_.mergers.end() && *found == merger;
   };
   const bool has_new_merger = !std::ranges::all_of(mergers, is_cached);
   cache_.mergers = std::move(mergers);

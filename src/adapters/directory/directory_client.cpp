@@ -3,15 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include "adapters/directory/cache_updater.h"
-#include "adapters/directory/config_copies.h"
-#include "adapters/directory/config_sources.h"
 #include "adapters/directory/control_link.h"
 #include "adapters/directory/coordinator_session.h"
 #include "adapters/directory/copy_store.h"
 #include "adapters/directory/directory_view.h"
+#include "adapters/directory/holders.h"
 #include "adapters/directory/name_watches.h"
 #include "adapters/directory/recent_activity.h"
 #include "adapters/directory/view_digest.h"
+#include "adapters/directory/view_fetcher.h"
+#include "adapters/directory/view_server.h"
 #include "protocol/peer/export_messages.h"
 #include "protocol/peer/frame_time_messages.h"
 
@@ -23,18 +24,6 @@ constexpr Duration retry_delay = control_timing.heartbeat_interval;
 constexpr Duration start_timeout = 1800ms;
 /// For a broadcast that is under way.
 constexpr Duration open_timeout = control_timing.close_timeout;
-/// How often a node that has no coordinator asks a merger for a view: without one, and with one.
-constexpr Duration first_fetch_interval = retry_delay;
-constexpr Duration refresh_interval = 10 * first_fetch_interval;
-
-template <class Sender>
-void send_snapshot(Sender& link, DirectoryUpdate snapshot) {
-  for (ChannelEntry& channel : snapshot.channels) {
-    if (channel.config)
-      link.send(ChannelConfigNotice{channel.id, *std::exchange(channel.config, std::nullopt)});
-  }
-  link.send(snapshot);
-}
 
 bool may_dial(Role role, const NodeEntry& peer) {
   if (peer.state != NodeState::up || is_processor(role)) return false;
@@ -51,11 +40,14 @@ class DirectoryClient::Impl {
         options_(std::move(options)),
         cache_(runtime, view_, options_),
         copies_(std::exchange(options_.copies, {}), options_.store_copies),
-        links_(runtime, hello_,
-               {.on_frame = [this](Link& link, const Frame& frame) { handle_merger_frame(link, frame); },
-                .on_up = [this](Link& link) { send_fetch_request(link); }},
-               control_timing),
-        fetch_timer_(runtime.create_timer([this] { fetch_view(); })),
+        fetcher_(runtime, view_, cache_, hello_, options_.self_id,
+                 {.make_request = [this] { return make_fetch_request(); },
+                  .on_answer = std::bind_front(&Impl::handle_fetched_view, this),
+                  .on_refresh =
+                      [this] {
+                        if (watches_) watches_->refresh_names();
+                      },
+                  .list_sources = [this] { return list_sources(); }}),
         open_timer_(runtime.create_timer([this] { expire_opens(); })) {}
 
   void start(const NodeEntry& self, Handlers handlers) {
@@ -80,7 +72,6 @@ class DirectoryClient::Impl {
       recent_activity_.add_report(report, runtime_.now());
       send(report);
     });
-    next_merger_index_ = runtime_.generate_random();
     session_.emplace(
         runtime_, hello_, options_.coordinator_addresses,
         CoordinatorSession::Handlers{.on_start =
@@ -90,11 +81,9 @@ class DirectoryClient::Impl {
                                          },
                                      .on_end = [this] { handle_session_end(); },
                                      .on_frame = [this](const Frame& frame) { handle_frame(frame); }});
-    if (watches_names(self_.role)) {
-      view_.ignore_snapshot_channels();
+    if (watches_names(self_.role))
       watches_.emplace(runtime_, view_, *session_, hello_, self_.role, handlers_.on_channel_change);
-    }
-    if (!is_processor(self_.role)) fetch_view();
+    if (!is_processor(self_.role)) fetcher_.start_fetching();
   }
 
   NodeId get_self_id() const { return options_.self_id; }
@@ -152,20 +141,10 @@ class DirectoryClient::Impl {
     send_registration();
   }
 
-  template <class Sender>
-  void send_view(Sender& link, const FetchView& request) const {
-    const ViewVersion version = view_.get_version();
-    if (version.cluster_id == request.min_version.cluster_id &&
-        version.number >= request.min_version.number && view_.is_initialized()) {
-      send_snapshot(link,
-                    request.omits_channels ? view_.make_snapshot_without_channels() : view_.make_snapshot());
-    }
-  }
-
-  void send_name_entries(Link& link, const FetchName& request) const {
-    if (!view_.is_initialized() || request.cluster_id != view_.get_version().cluster_id) return;
-    link.send(NameEntries{request.name, copy_name_entries(view_, request.name, request.needs_configs),
-                          view_.get_next_channel_id(), is_coordinator_responsive()});
+  bool serve_cached_view(Link& link, const Frame& frame) {
+    return dispatch_frame<FetchDirectory, FetchName>(frame, [&](const auto& request) {
+      server_.answer_request(link, request, is_coordinator_responsive());
+    });
   }
 
  private:
@@ -176,24 +155,9 @@ class DirectoryClient::Impl {
     NameWatch watch;
   };
 
-  /// A request for a merger's view, and the configurations that have arrived.
-  struct Fetch {
-    Instant deadline;
-    ConfigCopies configs;
-  };
-
   template <class Message>
   void send(const Message& message) {
     if (session_) session_->send(message);
-  }
-
-  void close_fetch(NodeId merger) {
-    links_.close_link(links_.find_dialed(merger)->get_id());
-    fetches_.erase(merger);
-  }
-
-  void close_fetches() {
-    while (!fetches_.empty()) close_fetch(fetches_.begin()->first);
   }
 
   ViewVersion get_known_version() const {
@@ -207,59 +171,49 @@ class DirectoryClient::Impl {
     if (watches_) watches_->handle_session_end();
     if (!std::exchange(is_registered_, false)) return;
     spdlog::info("lost the session with the active coordinator");
-    // A failover ends before the nodes turn to the mergers.
-    if (!is_processor(self_.role)) {
-      fetch_timer_->start_at(runtime_.now() + refresh_interval -
-                             Duration{runtime_.generate_random() % (refresh_interval / 4).count()});
-    }
+    if (!is_processor(self_.role)) fetcher_.schedule_fetching();
+  }
+
+  CopyInventory make_inventory() const {
+    return copies_.make_inventory(handlers_.list_replica_ids ? handlers_.list_replica_ids()
+                                                             : std::vector<ChannelId>());
   }
 
   void send_registration() {
     RegisterNode registration{self_, get_known_version(), start_time_};
     if (!is_registered_ && self_.role == Role::merger) {
-      registration.copies = copies_.make_inventory(handlers_.list_replica_ids ? handlers_.list_replica_ids()
-                                                                              : std::vector<ChannelId>());
+      registration.copies = make_inventory();
+      registration.held_entries = view_.list_stamps();
     }
-    if (!is_registered_ && !is_processor(self_.role)) {
+    if (!is_registered_ && !is_processor(self_.role))
       registration.digest = {compute_node_digest(view_), compute_block_digest(view_)};
-      if (self_.role == Role::merger && has_configs_) registration.held_entries = view_.list_stamps();
-    }
     send(registration);
   }
 
-  /// Asks the next merger. Earlier requests continue until their deadlines.
-  void fetch_view() {
-    for (auto item = fetches_.begin(); item != fetches_.end();) {
-      const auto& [merger, fetch] = *item++;
-      if (runtime_.now() >= fetch.deadline) close_fetch(merger);
+  FetchDirectory make_fetch_request() const {
+    FetchDirectory request{get_known_version()};
+    if (view_.is_initialized()) ++request.min_version.number;
+    if (self_.role != Role::merger) return request;
+    request.merger = self_.id;
+    request.held_entries = view_.list_stamps();
+    // After a restart, a peer must not return a placement that is older than the one which this merger had.
+    for (const auto& [id, revision] : make_inventory().channels) {
+      if (view_.find_channel(id) == nullptr) request.held_entries.push_back({id, revision.value_or(0)});
     }
-    const NodeEntry* source = config_sources_.take_next_source(view_);
-    fetch_timer_->start_at(runtime_.now() + (view_.is_initialized() && source == nullptr
-                                                 ? refresh_interval
-                                                 : first_fetch_interval));
-    if (source != nullptr) return dial_merger(source->id, source->peer_address);
-    const auto& mergers = cache_.get_mergers();
-    if (is_registered_ || mergers.empty()) return;
-    const auto get_next_merger = [&] { return &mergers[next_merger_index_++ % mergers.size()]; };
-    const DirectoryCache::Merger* merger = get_next_merger();
-    if (merger->id == self_.id) merger = get_next_merger();
-    if (merger->id != self_.id) dial_merger(merger->id, merger->peer_address);
+    return request;
   }
 
-  void dial_merger(NodeId merger, const std::string& address) {
-    if (!fetches_.contains(merger) && !fetch_policy_.try_hedge(runtime_.now())) return;
-    fetches_[merger].deadline = fetch_policy_.get_attempt_deadline(runtime_.now());
-    // A merger that has no suitable view does not answer, but it may have one by now.
-    if (Link& link = links_.dial_peer(merger, address); link.is_up()) send_fetch_request(link);
-  }
-
-  void send_fetch_request(Link& link) {
-    ViewVersion min_version = get_known_version();
-    // An older view can still hold the newest copy of a configuration.
-    if (view_.is_initialized())
-      min_version.number = config_sources_.is_needed(link.get_peer()) ? 0 : min_version.number + 1;
-    fetches_.at(link.get_peer()).deadline = fetch_policy_.get_attempt_deadline(runtime_.now());
-    link.send(FetchView{min_version, watches_.has_value()});
+  std::set<NodeId> list_sources() {
+    std::set<NodeId> sources;
+    if (self_.role != Role::merger) return sources;
+    const auto add_group = [&](const std::vector<NodeId>& mergers) {
+      if (std::ranges::count(mergers, self_.id) != 0) sources.insert(mergers.begin(), mergers.end());
+    };
+    for (const auto& [id, entry] : view_.get_channels())
+      add_group(list_remaining_holders(entry, view_.get_nodes()));
+    for (size_t bucket = 0; bucket < route_bucket_count; ++bucket)
+      add_group(server_.get_routes().get_holders(bucket));
+    return sources;
   }
 
   void handle_frame(const Frame& frame) {
@@ -271,53 +225,29 @@ class DirectoryClient::Impl {
         frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
   }
 
-  void handle_merger_frame(Link& link, const Frame& frame) {
-    const NodeId merger = link.get_peer();
-    Fetch& fetch = fetches_.at(merger);
-    if (frame.type == ChannelConfigNotice::type) {
-      auto notice = decode<ChannelConfigNotice>(frame.body);
-      fetch.configs.add_copy(notice.channel, std::move(notice.config));
-      fetch.deadline = fetch_policy_.get_attempt_deadline(runtime_.now());
-      fetch_timer_->start_at(runtime_.now() + refresh_interval);
-    } else if (frame.type == DirectoryUpdate::type) {
-      auto update = decode<DirectoryUpdate>(frame.body);
-      ConfigCopies configs = std::move(fetch.configs);
-      close_fetch(merger);
-      handle_fetched_view(merger, std::move(update), std::move(configs));
-    }
-  }
-
-  void handle_fetched_view(NodeId merger, DirectoryUpdate update, ConfigCopies configs) {
-    // While registered, the view must stay at the version to which the coordinator's next delta applies.
-    if (is_registered_ || !update.is_snapshot || update.version.cluster_id != get_known_version().cluster_id)
-      return;
+  bool handle_fetched_view(std::optional<DirectoryUpdate> snapshot, std::vector<ChannelEntry> entries) {
+    const ViewVersion known = get_known_version();
+    if (snapshot &&
+        (snapshot->version.cluster_id != known.cluster_id || snapshot->version.number < known.number))
+      snapshot.reset();
+    if (!snapshot && !view_.is_initialized()) return false;
+    DirectoryUpdate update = snapshot ? *std::move(snapshot) : view_.make_empty_update();
     // The coordinator may keep this node waiting because its store is behind, and so is then the merger's
     // view.
     if (session_->is_registering() &&
-        (view_.is_initialized() ||
-         update.version.intent_commit.number < get_known_version().intent_commit.number))
-      return;
-    configs.take_copies(update);
-    if (update.version.number < get_known_version().number) {
-      if (!view_.is_initialized()) return;
-      update = view_.make_snapshot();
+        (view_.is_initialized() || update.version.intent_commit.number < known.intent_commit.number))
+      return false;
+    for (ChannelEntry& entry : entries) {
+      const ChannelEntry* held = view_.find_channel(entry.id);
+      if (held != nullptr && held->revision > entry.revision) continue;
+      // The entry may be stale, and the channel live by now. This merger would then create a second, empty
+      // log for it. Withholding the configuration prevents that.
+      if (entry.state == ChannelState::starting && (held == nullptr || !held->config)) entry.config.reset();
+      update.channels.push_back(std::move(entry));
     }
-    for (ChannelEntry& channel : update.channels) {
-      const ChannelEntry* known = view_.find_channel(channel.id);
-      if (known != nullptr && known->name == channel.name) channel.config = known->config;
-      // This view may be stale, and a channel that it lists as starting may be live by now. A merger would
-      // then create a second, empty log for it. Withholding the configuration prevents that.
-      if (channel.state != ChannelState::starting) configs.update_entry(channel);
-    }
-    if (update.version != view_.get_version()) config_sources_ = {};
-    has_configs_ = false;
     is_digest_outdated_ = true;
     apply_update(std::move(update));
-    if (watches_) {
-      watches_->refresh_names();
-    } else if (config_sources_.record_answer(merger, view_, self_)) {
-      fetch_timer_->start_at(runtime_.now());
-    }
+    return true;
   }
 
   void handle_message(const RedirectNode& end) {
@@ -386,7 +316,6 @@ class DirectoryClient::Impl {
     }
     if (watches_) watches_->filter_update(update);
     if (!is_registered_) complete_registration();
-    has_configs_ = true;
     apply_update(std::move(update));
   }
 
@@ -398,8 +327,7 @@ class DirectoryClient::Impl {
     is_registered_ = true;
     last_rejection_.clear();
     session_->mark_accepted();
-    close_fetches();
-    config_sources_ = {};
+    fetcher_.stop_fetching();
     if (watches_) watches_->handle_session_start();
     for (const auto& [channel, report] : reports_) send(ReportChannel{report});
     for (const auto& [serial, open] : opens_) send(open.message);
@@ -412,6 +340,7 @@ class DirectoryClient::Impl {
     const ViewChanges changes = view_.apply_update(std::move(update));
     // The cluster id is durable before any handler stores data of that cluster.
     cache_.handle_update(!changes.nodes.empty());
+    server_.handle_update(!changes.nodes.empty(), is_registered_);
     if (has_block_change && handlers_.on_block_change) handlers_.on_block_change();
     for (const NodeId node : changes.nodes) {
       if (const NodeEntry* entry = view_.find_node(node); entry != nullptr && may_dial(self_.role, *entry))
@@ -452,19 +381,14 @@ class DirectoryClient::Impl {
   const Hello hello_{NodeId{generate_nonzero_random(runtime_)}, Role::coordinator};
   std::optional<CoordinatorSession> session_;
   std::optional<NameWatches> watches_;
-  /// To the mergers of `fetches_`.
-  LinkPool links_;
-  std::map<NodeId, Fetch> fetches_;
-  RetryPolicy fetch_policy_{{.refill_interval = first_fetch_interval}};
-  ConfigSources config_sources_;
+  ViewFetcher fetcher_;
+  ViewServer server_{view_, options_.self_id};
   /// The session has delivered the directory.
   bool is_registered_ = false;
-  bool has_configs_ = false;
   /// A fetched view has changed what the registration describes.
   bool is_digest_outdated_ = false;
   Duration start_time_ = runtime_.now().time_since_epoch();
   std::string last_rejection_;
-  uint64_t next_merger_index_ = 0;
 
   std::map<ChannelId, ChannelConfig> pending_configs_;
   std::optional<ViewBuckets> pending_buckets_;
@@ -476,7 +400,6 @@ class DirectoryClient::Impl {
   std::multimap<Instant, uint64_t> open_deadlines_;
   uint64_t last_open_serial_ = 0;
 
-  std::unique_ptr<Timer> fetch_timer_;
   std::unique_ptr<Timer> open_timer_;
   /// At the previous load report.
   Duration paused_time_{};
@@ -581,10 +504,7 @@ void DirectoryClient::announce_drain() { impl_->announce_drain(); }
 void DirectoryClient::announce_drain_end() { impl_->announce_drain_end(); }
 
 bool DirectoryClient::serve_cached_view(Link& link, const Frame& frame) {
-  return dispatch_frame<FetchView>(frame,
-                                   [&](const FetchView& request) { impl_->send_view(link, request); }) ||
-         dispatch_frame<FetchName>(
-             frame, [&](const FetchName& request) { impl_->send_name_entries(link, request); });
+  return impl_->serve_cached_view(link, frame);
 }
 
 }  // namespace tracksplit

@@ -26,11 +26,6 @@ ViewChanges DirectoryView::apply_update(DirectoryUpdate update) {
     update.removed_nodes = list_absent_ids(nodes_, update.nodes);
     blocks_.clear();
   }
-  if (update.is_snapshot && ignores_snapshot_channels_) {
-    update.channels.clear();
-  } else if (update.is_snapshot) {
-    update.removed_channels = list_absent_ids(channels_, update.channels);
-  }
   for (const AccessBlock& block : update.blocks) set_blocked(block, true);
   for (const AccessBlock& block : update.removed_blocks) blocks_.erase(block);
   ViewChanges changes;
@@ -58,7 +53,7 @@ DirectoryUpdate DirectoryView::make_empty_update() const {
           .unknown_ids = unknown_ids_};
 }
 
-DirectoryUpdate DirectoryView::make_snapshot_without_channels() const {
+DirectoryUpdate DirectoryView::make_snapshot() const {
   DirectoryUpdate snapshot = make_empty_update();
   snapshot.is_snapshot = true;
   for (const auto& [id, node] : nodes_) snapshot.nodes.push_back(node);
@@ -66,20 +61,14 @@ DirectoryUpdate DirectoryView::make_snapshot_without_channels() const {
   return snapshot;
 }
 
-DirectoryUpdate DirectoryView::make_snapshot() const {
-  DirectoryUpdate snapshot = make_snapshot_without_channels();
-  for (const auto& [id, channel] : channels_) snapshot.channels.push_back(channel);
-  return snapshot;
-}
-
 const NodeEntry* DirectoryView::find_node(NodeId id) const {
-  const auto found = nodes_.find(id);
-  return found == nodes_.end() ? nullptr : &found->second;
+  const auto found = nodes_by_id_.find(id);
+  return found == nodes_by_id_.end() ? nullptr : found->second;
 }
 
 const ChannelEntry* DirectoryView::find_channel(ChannelId id) const {
-  const auto found = channels_.find(id);
-  return found == channels_.end() ? nullptr : &found->second;
+  const auto found = channels_by_id_.find(id);
+  return found == channels_by_id_.end() ? nullptr : found->second;
 }
 
 bool DirectoryView::is_id_unknown(ChannelId id) const {
@@ -109,6 +98,7 @@ const std::set<ChannelId>& DirectoryView::list_incarnations(const std::string& n
 
 bool DirectoryView::put_node(NodeEntry node) {
   NodeEntry& stored = nodes_[node.id];
+  nodes_by_id_[node.id] = &stored;
   if (stored == node) return false;
   stored = std::move(node);
   return true;
@@ -122,6 +112,7 @@ bool DirectoryView::put_channel(ChannelEntry channel) {
   ChannelEntry& stored = position->second;
   if (is_new) {
     incarnations_[channel.name].insert(channel.id);
+    channels_by_id_[channel.id] = &stored;
   } else {
     // An update omits a configuration that is unchanged.
     if (!channel.config) channel.config = stored.config;
@@ -137,7 +128,10 @@ void DirectoryView::set_blocked(const AccessBlock& block, bool is_blocked) {
   if (is_blocked) blocks_.insert(block);
 }
 
-bool DirectoryView::erase_node(NodeId id) { return nodes_.erase(id) != 0; }
+bool DirectoryView::erase_node(NodeId id) {
+  nodes_by_id_.erase(id);
+  return nodes_.erase(id) != 0;
+}
 
 bool DirectoryView::erase_channel(ChannelId id) {
   const auto found = channels_.find(id);
@@ -145,6 +139,7 @@ bool DirectoryView::erase_channel(ChannelId id) {
   const auto incarnations = incarnations_.find(found->second.name);
   incarnations->second.erase(id);
   if (incarnations->second.empty()) incarnations_.erase(incarnations);
+  channels_by_id_.erase(id);
   channels_.erase(found);
   return true;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <unordered_map>
 
 #include "protocol/peer/control_messages.h"
 
@@ -14,18 +15,20 @@ struct ViewChanges {
   std::vector<ChannelId> channels;
 };
 
-/// One version of the directory.
+/// One version of the directory, or a node's part of it.
 class DirectoryView {
  public:
-  /// An entry of `update` that has no configuration keeps the one that the view holds.
+  DirectoryView() = default;
+  DirectoryView(const DirectoryView&) = delete;
+  DirectoryView& operator=(const DirectoryView&) = delete;
+
+  /// A snapshot replaces the nodes and the blocks. An entry of `update` that has no configuration keeps the
+  /// one that the view holds.
   ViewChanges apply_update(DirectoryUpdate update);
-  /// From now on, a snapshot replaces only the nodes and the blocks, and its channels are ignored.
-  void ignore_snapshot_channels() { ignores_snapshot_channels_ = true; }
   /// Returns an update of the current version without entries.
   DirectoryUpdate make_empty_update() const;
-  /// Returns the whole view, with its configurations.
+  /// Returns the nodes and the blocks.
   DirectoryUpdate make_snapshot() const;
-  DirectoryUpdate make_snapshot_without_channels() const;
 
   ViewVersion get_version() const { return version_; }
   ChannelId get_next_channel_id() const { return next_channel_id_; }
@@ -72,7 +75,9 @@ class DirectoryView {
   std::map<ChannelId, ChannelEntry> channels_;
   std::map<std::string, std::set<ChannelId>> incarnations_;
   std::set<AccessBlock> blocks_;
-  bool ignores_snapshot_channels_ = false;
+  /// The coordinator looks entries up for every report, and the maps have thousands.
+  std::unordered_map<NodeId, NodeEntry*> nodes_by_id_;
+  std::unordered_map<ChannelId, ChannelEntry*> channels_by_id_;
 };
 
 }  // namespace tracksplit

@@ -145,7 +145,8 @@ void NameWatches::handle_merger_answer(NameEntries answer) {
 bool NameWatches::merge_entries(Name& state, NameEntries answer) {
   std::vector<ChannelId> changed;
   for (const ChannelId id : std::set(view_.list_incarnations(answer.name))) {
-    if (id >= answer.next_channel_id || std::ranges::count(answer.channels, id, &ChannelEntry::id) != 0)
+    if (id >= answer.next_channel_id || view_.is_id_unknown(id) ||
+        std::ranges::count(answer.channels, id, &ChannelEntry::id) != 0)
       continue;
     view_.erase_channel(id);
     changed.push_back(id);
@@ -154,13 +155,9 @@ bool NameWatches::merge_entries(Name& state, NameEntries answer) {
     const ChannelId id = entry.id;
     const ChannelEntry* known = view_.find_channel(id);
     if (entry.name != answer.name) throw ProtocolError("NameEntries has an entry of another name");
-    if (known == nullptr && id < state.next_channel_id && !answer.is_current) continue;
-    if (known != nullptr && known->name == entry.name) {
-      // A merger keeps the configuration of a channel that has left it.
-      if (known->config && entry.config && entry.config->revision < known->config->revision)
-        entry.config.reset();
-      if (entry.revision < known->revision) continue;
-    }
+    if (known == nullptr && id < state.next_channel_id && !view_.is_id_unknown(id) && !answer.is_current)
+      continue;
+    if (known != nullptr && known->name == entry.name && entry.revision < known->revision) continue;
     if (view_.put_channel(std::move(entry))) changed.push_back(id);
   }
   state.next_channel_id = std::max(state.next_channel_id, answer.next_channel_id);

@@ -43,4 +43,10 @@ std::vector<NodeId> MergerRanking::rank_mergers(uint64_t key, size_t count) cons
   return ranking;
 }
 
+const std::vector<NodeId>& RouteTable::get_holders(size_t bucket) const {
+  std::vector<NodeId>& holders = holders_.at(bucket);
+  if (holders.empty()) holders = ranking_.rank_mergers(bucket);
+  return holders;
+}
+
 }  // namespace tracksplit

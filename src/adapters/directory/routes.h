@@ -32,4 +32,20 @@ class MergerRanking {
   std::map<std::string, std::vector<NodeId>> mergers_;
 };
 
+/// The holders of all routes, for one set of mergers. A bucket's are computed when they are first needed.
+class RouteTable {
+ public:
+  explicit RouteTable(const std::map<NodeId, NodeEntry>& nodes = {}) : ranking_(nodes) {}
+
+  const std::vector<NodeId>& get_holders(size_t bucket) const;
+  bool has_route(NodeId merger, std::string_view name) const {
+    return std::ranges::count(get_holders(get_route_bucket(name)), merger) != 0;
+  }
+  bool has_same_mergers(const RouteTable& other) const { return ranking_ == other.ranking_; }
+
+ private:
+  MergerRanking ranking_;
+  mutable std::vector<std::vector<NodeId>> holders_{route_bucket_count};
+};
+
 }  // namespace tracksplit

@@ -1,8 +1,9 @@
 #pragma once
 
-// Ingests and edges get only the entries of the channel names that they watch.
+// Ingests and edges get only the entries of the channel names that they watch. A node without a coordinator
+// asks the mergers.
 
-#include "protocol/stored/directory_entries.h"
+#include "protocol/peer/control_messages.h"
 
 namespace tracksplit {
 
@@ -49,6 +50,25 @@ struct NameEntries {
   ChannelId next_channel_id = ChannelId::none;
   /// The sender is the active coordinator, or gets every change of `name` from it.
   bool is_current = false;
+};
+
+/// Asks a merger for its view. One that has no view of that cluster does not answer.
+struct FetchDirectory {
+  static constexpr MessageType type = 277;
+  /// The answer has a snapshot unless the merger's view is older than this.
+  ViewVersion min_version;
+  /// If the sender is a merger: it gets NameEntries first, with the entries that it holds, whose route it
+  /// keeps or that `held_entries` lists, unless it has them.
+  NodeId merger = NodeId::none;
+  std::vector<EntryStamp> held_entries;
+};
+
+struct FetchedDirectory {
+  static constexpr MessageType type = 278;
+  /// The merger has a session, so entries may have changed whatever the version is.
+  bool has_coordinator = false;
+  /// The nodes and blocks.
+  std::optional<DirectoryUpdate> snapshot;
 };
 
 }  // namespace tracksplit

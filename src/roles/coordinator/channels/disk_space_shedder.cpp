@@ -94,8 +94,7 @@ void DiskSpaceShedder::expire_ended_channels(const Sizes& limits, const Sizes& n
   for (const ChannelEntry* entry : list_channels(state_, limits)) {
     const ChannelEntry& channel = *entry;
     const ChannelId id = channel.id;
-    if (channel.state < ChannelState::stopping || !channel.config ||
-        !affects_quorum(channel, is_blocked))
+    if (channel.state < ChannelState::stopping || !channel.config || !affects_quorum(channel, is_blocked))
       continue;
     const Duration age = state_.now() - state_.get_status(id).state_time;
     if (age < compute_max_viewer_delay(*channel.config) + min_retention) {

@@ -4,16 +4,9 @@
 
 #include "adapters/directory/control_link.h"
 #include "adapters/directory/view_digest.h"
-#include "roles/coordinator/cluster_state.h"
 
 namespace tracksplit {
 namespace {
-
-bool needs_config(const DirectoryPublisher::Subscriber& subscriber, const ChannelEntry& channel) {
-  return channel.config &&
-         (subscriber.role == Role::ingest || contains_node(channel.replicas, subscriber.node) ||
-          contains_node(channel.retiring, subscriber.node));
-}
 
 /// A processor needs its own entry, and those of the mergers that it must fence.
 bool is_needed_by_processor(NodeId processor, const NodeEntry& node) {
@@ -24,6 +17,8 @@ bool is_needed_by_processor(NodeId processor, const NodeEntry& node) {
 
 DirectoryPublisher::DirectoryPublisher(LinkPool& links, DirectoryUpdate snapshot) : links_(links) {
   view_.apply_update(std::move(snapshot));
+  merger_entries_.update_routes();
+  for (const auto& [id, entry] : view_.get_channels()) merger_entries_.add_entry(entry);
 }
 
 void DirectoryPublisher::add_subscriber(Link& link, const RegisterNode& registration) {
@@ -39,24 +34,29 @@ void DirectoryPublisher::add_subscriber(Link& link, const RegisterNode& registra
   link.send(buckets_.encode_missing_buckets(registration.digest));
   if (subscriber.role != Role::merger) return link.send(update);
   merger_links_[subscriber.node] = link.get_id();
-  send_update(link, std::move(update), list_missing_entries(subscriber, registration.held_entries));
+  send_update(link, std::move(update), list_missing_entries(registration));
 }
 
 DirectoryPublisher::ChannelChanges DirectoryPublisher::list_missing_entries(
-    const Subscriber& merger, const std::vector<EntryStamp>& held) const {
+    const RegisterNode& merger) const {
   ChannelChanges changes;
-  std::set<ChannelId> current_ids;
-  for (const EntryStamp& stamp : held) {
-    const ChannelEntry* entry = view_.find_channel(stamp.id);
-    if (entry == nullptr) {
-      changes.removed_ids.push_back(stamp.id);
-    } else if (entry->revision == stamp.revision && (stamp.has_config || !needs_config(merger, *entry))) {
-      current_ids.insert(stamp.id);
+  std::set<ChannelId> ids = merger_entries_.list_ids(merger.node.id);
+  for (const CopyInventory::Channel& stored : merger.copies.channels) {
+    const ChannelEntry* entry = view_.find_channel(stored.id);
+    if (entry == nullptr || ids.contains(stored.id)) continue;
+    changes.entries.emplace_back(entry, false);
+    changes.dropped_ids.push_back(stored.id);
+  }
+  for (const EntryStamp& stamp : merger.held_entries) {
+    if (!ids.contains(stamp.id)) {
+      (view_.find_channel(stamp.id) == nullptr ? changes.removed_ids : changes.dropped_ids)
+          .push_back(stamp.id);
+    } else if (const ChannelEntry& entry = *view_.find_channel(stamp.id);
+               entry.revision == stamp.revision && stamp.has_config == entry.config.has_value()) {
+      ids.erase(stamp.id);
     }
   }
-  for (const auto& [id, entry] : view_.get_channels()) {
-    if (!current_ids.contains(id)) changes.entries.emplace_back(&entry, needs_config(merger, entry));
-  }
+  for (const ChannelId id : ids) changes.entries.emplace_back(view_.find_channel(id), true);
   return changes;
 }
 
@@ -99,42 +99,73 @@ void DirectoryPublisher::watch_names(LinkId link_id, const WatchNames& request) 
   if (!request.added.empty()) link->send(WatchConfirmed{request.serial, view_.get_next_channel_id()});
 }
 
-std::vector<LinkId> DirectoryPublisher::list_recipients(const ChannelEntry& entry) const {
-  const auto found = watchers_.find(entry.name);
-  std::vector<LinkId> links = found != watchers_.end() ? found->second : std::vector<LinkId>();
-  for (const auto& [merger, link] : merger_links_) links.push_back(link);
-  return links;
+std::span<const LinkId> DirectoryPublisher::list_watchers(const std::string& name) const {
+  const auto found = watchers_.find(name);
+  return found != watchers_.end() ? found->second : std::span<const LinkId>();
 }
 
-std::map<LinkId, DirectoryPublisher::ChannelChanges> DirectoryPublisher::distribute_channels(
-    const DirectoryUpdate& update) const {
-  std::map<LinkId, ChannelChanges> changes;
+DirectoryPublisher::Distribution DirectoryPublisher::apply_update(const DirectoryUpdate& update) {
+  Distribution distribution;
+  std::map<ChannelId, PreviousEntry> previous_entries;
   for (const ChannelEntry& entry : update.channels) {
-    // A node keeps a configuration that it has, so only a changed one is sent again.
-    const ChannelEntry* previous = view_.find_channel(entry.id);
-    const bool has_same_config = previous != nullptr && previous->config == entry.config;
-    for (const LinkId link : list_recipients(entry)) {
-      const Subscriber& subscriber = subscribers_.at(link);
-      changes[link].entries.emplace_back(
-          &entry,
-          needs_config(subscriber, entry) && !(has_same_config && needs_config(subscriber, *previous)));
+    PreviousEntry& previous = previous_entries[entry.id];
+    if (const ChannelEntry* stored = view_.find_channel(entry.id)) {
+      previous = {merger_entries_.list_mergers(*stored), true, stored->config == entry.config};
+      merger_entries_.remove_entry(*stored);
     }
   }
   for (const ChannelId id : update.removed_channels) {
-    if (const ChannelEntry* entry = view_.find_channel(id)) {
-      for (const LinkId link : list_recipients(*entry)) changes[link].removed_ids.push_back(id);
+    const ChannelEntry* stored = view_.find_channel(id);
+    if (stored == nullptr) continue;
+    for (const LinkId link : list_watchers(stored->name)) distribution[link].removed_ids.push_back(id);
+    for (const NodeId merger : merger_entries_.list_mergers(*stored)) {
+      if (const auto link = merger_links_.find(merger); link != merger_links_.end())
+        distribution[link->second].removed_ids.push_back(id);
     }
+    merger_entries_.remove_entry(*stored);
   }
-  return changes;
+  if (!view_.apply_update(update).nodes.empty()) {
+    for (auto& [id, mergers] : merger_entries_.update_routes())
+      previous_entries[id] = {std::move(mergers), false, true};
+  }
+  for (const ChannelEntry& entry : update.channels) merger_entries_.add_entry(entry);
+  for (const auto& [id, previous] : previous_entries)
+    distribute_entry(*view_.find_channel(id), previous, distribution);
+  return distribution;
 }
 
-void DirectoryPublisher::send_update(Link& link, DirectoryUpdate update, const ChannelChanges& changes) {
+// A node keeps a configuration that it has, so only a changed one is sent again.
+void DirectoryPublisher::distribute_entry(const ChannelEntry& entry, const PreviousEntry& previous,
+                                          Distribution& distribution) const {
+  for (const LinkId link : previous.is_changed ? list_watchers(entry.name) : std::span<const LinkId>())
+    distribution[link].entries.emplace_back(
+        &entry, !previous.has_same_config && subscribers_.at(link).role == Role::ingest);
+  const std::set<NodeId> mergers = merger_entries_.list_mergers(entry);
+  std::vector<NodeId> recipients;
+  std::ranges::set_union(mergers, previous.mergers, std::back_inserter(recipients));
+  for (const NodeId merger : recipients) {
+    const auto link = merger_links_.find(merger);
+    const bool is_new = !previous.mergers.contains(merger);
+    const bool is_dropped = !mergers.contains(merger);
+    if (link == merger_links_.end() || !(previous.is_changed || is_new || is_dropped)) continue;
+    ChannelChanges& changes = distribution[link->second];
+    changes.entries.emplace_back(&entry, is_new || (!is_dropped && !previous.has_same_config));
+    if (is_dropped) changes.dropped_ids.push_back(entry.id);
+  }
+}
+
+void DirectoryPublisher::send_update(Link& link, DirectoryUpdate update,
+                                     const ChannelChanges& changes) const {
   update.removed_channels = changes.removed_ids;
   for (const auto& [entry, sends_config] : changes.entries) {
     std::optional<ChannelConfig>& config = update.channels.emplace_back(*entry).config;
-    if (sends_config) link.send(ChannelConfigNotice{entry->id, *std::move(config)});
+    if (sends_config && config) link.send(ChannelConfigNotice{entry->id, *std::move(config)});
     config.reset();
   }
+  link.send(update);
+  if (changes.dropped_ids.empty()) return;
+  update = view_.make_empty_update();
+  update.removed_channels = changes.dropped_ids;
   link.send(update);
 }
 
@@ -144,8 +175,7 @@ void DirectoryPublisher::publish(const DirectoryUpdate& update) {
                             update.unknown_ids != view_.get_unknown_ids() ||
                             update.cluster_version > view_.get_cluster_version();
   if (concerns_all) update_processors(update);
-  const std::map<LinkId, ChannelChanges> channel_changes = distribute_channels(update);
-  view_.apply_update(update);
+  const Distribution channel_changes = apply_update(update);
   buckets_.handle_update(update);
 
   DirectoryUpdate common = view_.make_empty_update();

@@ -7,12 +7,13 @@
 #include "adapters/links/link_pool.h"
 #include "protocol/peer/watch_messages.h"
 #include "roles/coordinator/metadata/bucket_cache.h"
+#include "roles/coordinator/metadata/merger_entries.h"
 
 namespace tracksplit {
 
 /// Holds the committed directory, and keeps each subscribed node's part of it current. Nodes and blocks go to
-/// all but the processors. A channel's entry goes to the mergers, and to the ingests and edges that watch its
-/// name.
+/// all but the processors. A channel's entry goes to its MergerEntries, and to the ingests and edges that
+/// watch its name.
 class DirectoryPublisher {
  public:
   struct Subscriber {
@@ -40,21 +41,34 @@ class DirectoryPublisher {
     /// Each with whether its configuration is sent too.
     std::vector<std::pair<const ChannelEntry*, bool>> entries;
     std::vector<ChannelId> removed_ids;
+    /// Those of `entries` that the merger gets for the last time, so that it deletes a log which they
+    /// exclude.
+    std::vector<ChannelId> dropped_ids;
   };
 
+  /// What the subscribers had of an entry before an update.
+  struct PreviousEntry {
+    std::set<NodeId> mergers;
+    bool is_changed = true;
+    bool has_same_config = false;
+  };
+  using Distribution = std::map<LinkId, ChannelChanges>;
+
   void remove_watcher(LinkId link, const std::string& name);
-  /// Returns the subscribers that get `entry`.
-  std::vector<LinkId> list_recipients(const ChannelEntry& entry) const;
-  /// Call it before `update` is applied to `view_`.
-  std::map<LinkId, ChannelChanges> distribute_channels(const DirectoryUpdate& update) const;
-  ChannelChanges list_missing_entries(const Subscriber& merger, const std::vector<EntryStamp>& held) const;
-  static void send_update(Link& link, DirectoryUpdate update, const ChannelChanges& changes);
+  std::span<const LinkId> list_watchers(const std::string& name) const;
+  /// Applies `update` to `view_`, and returns who gets which of its entries, and of the routes that it moves.
+  Distribution apply_update(const DirectoryUpdate& update);
+  void distribute_entry(const ChannelEntry& entry, const PreviousEntry& previous,
+                        Distribution& distribution) const;
+  ChannelChanges list_missing_entries(const RegisterNode& merger) const;
+  void send_update(Link& link, DirectoryUpdate update, const ChannelChanges& changes) const;
   /// Call it before `update` is applied to `view_`.
   void update_processors(const DirectoryUpdate& update);
 
   LinkPool& links_;
   DirectoryView view_;
   BucketCache buckets_{view_};
+  MergerEntries merger_entries_{view_};
   std::map<LinkId, Subscriber> subscribers_;
   std::map<NodeId, LinkId> merger_links_;
   std::unordered_map<std::string, std::vector<LinkId>> watchers_;

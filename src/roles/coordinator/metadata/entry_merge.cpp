@@ -40,10 +40,4 @@ ChannelEntry merge_entries(const ChannelEntry& left, const ChannelEntry& right) 
   return merged;
 }
 
-std::vector<NodeId> list_holders(const ChannelEntry& channel) {
-  std::vector<NodeId> holders = channel.replicas;
-  holders.insert(holders.end(), channel.retiring.begin(), channel.retiring.end());
-  return holders;
-}
-
 }  // namespace tracksplit
