@@ -189,7 +189,6 @@ void SimulatedRuntime::schedule_iteration_at(Instant deadline) {
 void SimulatedRuntime::run_iteration() {
   wake_time_ = Duration::max();
   if (is_paused_) return;
-  if (measures_cpu_time_) cpu_time_ -= read_thread_cpu_time();
   is_iterating_ = true;
   simulation_.running_host_ = this;
 
@@ -198,16 +197,23 @@ void SimulatedRuntime::run_iteration() {
   bool is_finished = false;
   while (!is_finished &&
          cpu_.get_end_time() <= simulation_.get_time() + (phase_ == Phase::input ? max_step_lead : 0us)) {
-    run_step();
+    measures_cpu_time_ ? measure_step() : run_step();
     is_finished = phase_ == Phase::idle;
   }
 
   simulation_.running_host_ = nullptr;
   is_iterating_ = false;
-  if (measures_cpu_time_) cpu_time_ += read_thread_cpu_time();
   if (!is_finished || !flush_tasks_.empty()) return schedule_iteration({});
   if (!tasks_.empty()) schedule_iteration(1us);
   if (const auto deadline = timers_.get_next_deadline()) schedule_iteration_at(*deadline);
+}
+
+void SimulatedRuntime::measure_step() {
+  const CpuTime start_time = read_thread_cpu_time();
+  run_step();
+  const CpuTime cost = read_thread_cpu_time() - start_time;
+  cpu_time_ += cost;
+  if (has_cpu_costs()) cpu_.add_work(simulation_.get_time(), cost);
 }
 
 void SimulatedRuntime::run_step() {

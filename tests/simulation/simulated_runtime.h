@@ -64,7 +64,8 @@ class SimulatedRuntime final : public Runtime {
   void set_overrunning(bool is_overrunning) { is_overrunning_ = is_overrunning; }
   void set_lag(Duration lag) { lag_ = lag; }
   void start_measuring_cpu_time() { measures_cpu_time_ = true; }
-  /// Real processor time of this host's iterations. It never affects the simulation.
+  /// Real processor time of this host's iterations. With HostOptions::cpu_costs it is charged too, so that
+  /// the seed no longer determines the run.
   std::chrono::nanoseconds get_cpu_time() const { return cpu_time_; }
 
   Instant now() const override;
@@ -103,6 +104,7 @@ class SimulatedRuntime final : public Runtime {
   /// Runs the steps of an iteration until it ends or must wait for the CPU.
   void run_iteration();
   void run_step();
+  void measure_step();
   void start_iteration();
   void record_lateness();
   void finish_iteration();

@@ -34,22 +34,20 @@ ChannelList ChannelIndex::list_by_merger(const std::function<bool(NodeId)>& is_s
   ids.erase(std::ranges::unique(ids).begin(), ids.end());
   ChannelList channels;
   channels.reserve(ids.size());
-  for (const ChannelId id : ids) channels.push_back(view_.find_channel(id));
+  for (const ChannelId id : ids) channels.emplace_back(*view_.find_channel(id));
   return channels;
 }
 
-ChannelList ChannelRotation::take_channels(const DirectoryView& view, size_t max_count) {
+std::vector<ChannelId> ChannelRotation::take_ids(const DirectoryView& view, size_t max_count) {
   const std::map<ChannelId, ChannelEntry>& entries = view.get_channels();
-  ChannelList channels;
+  std::vector<ChannelId> ids;
   auto item = entries.lower_bound(next_id_);
-  while (channels.size() < std::min(max_count, entries.size())) {
+  while (ids.size() < std::min(max_count, entries.size())) {
     if (item == entries.end()) item = entries.begin();
-    channels.push_back(&(item++)->second);
+    ids.push_back((item++)->first);
   }
   next_id_ = item == entries.end() ? ChannelId::none : item->first;
-  const auto get_id = [](const ChannelEntry* channel) { return channel->id; };
-  std::ranges::rotate(channels, std::ranges::min_element(channels, {}, get_id));
-  return channels;
+  return ids;
 }
 
 }  // namespace tracksplit

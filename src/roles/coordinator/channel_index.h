@@ -7,7 +7,7 @@
 namespace tracksplit {
 
 /// In the order of their ids. Valid until a channel is removed.
-using ChannelList = std::vector<const ChannelEntry*>;
+using ChannelList = std::vector<std::reference_wrapper<const ChannelEntry>>;
 
 /// Lets the periodic checks visit only the channels that may need them.
 class ChannelIndex {
@@ -35,8 +35,8 @@ class ChannelIndex {
 /// Visits all channels in turns, for work that is not urgent.
 class ChannelRotation {
  public:
-  /// Returns the next `max_count` channels in the order of their ids, or all if there are no more than that.
-  ChannelList take_channels(const DirectoryView& view, size_t max_count);
+  /// Returns the next `max_count` ids, or all if there are no more than that.
+  std::vector<ChannelId> take_ids(const DirectoryView& view, size_t max_count);
 
  private:
   ChannelId next_id_ = ChannelId::none;

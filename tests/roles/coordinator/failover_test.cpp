@@ -1,3 +1,4 @@
+#include "adapters/directory/routes.h"
 #include "roles/coordinator/control_plane_fixture.h"
 
 namespace tracksplit {
@@ -51,7 +52,8 @@ TEST_F(FailoverTest, ChannelThatLosesTwoMergersWithTheCoordinatorContinuesSoon) 
 }
 
 TEST_F(FailoverTest, NodesReceiveOnlyWhatChangedAfterAFailover) {
-  TestNode& late_merger = *mergers_.back();
+  TestNode& late_merger =
+      get_node(RouteTable(get_view().get_nodes()).get_holders(get_route_bucket("next")).front());
   const auto sent_channels = std::make_shared<std::set<ChannelId>>();
   simulation_.get_network().add_frame_observer(
       [=](const SimulatedRuntime&, const SimulatedRuntime&, const Frame& frame) {
@@ -210,7 +212,10 @@ TEST_F(FailoverTest, IsolatedLeaderDeclaresNoNodeDown) {
 TEST_F(FailoverTest, NothingIsPublishedWhileTheStoreIsUnavailable) {
   store_state_.is_available = false;
   EXPECT_EQ(std::get<Error>(open_channel(make_request("next"))).code, ErrorCode::unavailable);
-  for (const TestNode* merger : mergers_) EXPECT_EQ(merger->directory->get_channels().size(), 10);
+  for (const TestNode* merger : mergers_) {
+    for (const auto& [id, entry] : merger->directory->get_channels())
+      EXPECT_EQ(entry.revision, channels_.at(id).revision);
+  }
   store_state_.is_available = true;
   expect_unchanged_views(5s);
   start_channel("next");

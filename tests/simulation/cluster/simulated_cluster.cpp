@@ -148,6 +148,8 @@ SimulatedNode& SimulatedCluster::create_node(Role role, std::optional<size_t> zo
   HostOptions host_options = options_.host;
   host_options.clock_drift_ppm =
       simulation_.get_random().draw_integer(-options_.host.clock_drift_ppm, options_.host.clock_drift_ppm);
+  if (options_.has_coordinator_cpu_costs && role == Role::coordinator)
+    host_options.cpu_costs = get_cpu_costs(role, 1);
   if (options_.cpu_cost_scale != 0) host_options.cpu_costs = get_cpu_costs(role, options_.cpu_cost_scale);
   SimulatedRuntime& host =
       simulation_.add_host(fmt::format("{}{}", host_name_prefixes.at(to_integer(role)), index), host_options);

@@ -33,6 +33,8 @@ struct SimulatedClusterOptions {
   HostOptions host;
   /// If not zero, nodes pay CPU time for their traffic, as if each channel were this many.
   uint32_t cpu_cost_scale = 0;
+  /// Coordinators have CPU costs even if `cpu_cost_scale` is zero.
+  bool has_coordinator_cpu_costs = false;
   /// See SimulatedExecutor::enable_work_threads.
   bool has_work_threads = false;
 };

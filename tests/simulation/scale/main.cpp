@@ -23,6 +23,7 @@ struct Arguments {
   int network_delay_ms = 0;
   int step_duration_s = 8;
   uint64_t seed = 1;
+  bool charges_coordinators = false;
   std::vector<std::string> groups{"idle",        "video",   "audio", "merger",
                                   "merger-join", "control", "zone",  "silent"};
 };
@@ -31,8 +32,9 @@ constexpr size_t channels_per_client_host = 100;
 /// The coordinator moves replicas to a new merger only once the set of mergers has been stable.
 constexpr Duration replica_rebalance_delay = 12s;
 
-SimulatedClusterOptions create_cluster_options(size_t node_count) {
-  SimulatedClusterOptions options;
+SimulatedClusterOptions create_cluster_options(const Arguments& arguments) {
+  const size_t node_count = arguments.node_count;
+  SimulatedClusterOptions options{.has_coordinator_cpu_costs = arguments.charges_coordinators};
   const auto take_percent = [&](size_t percent, size_t min_count) {
     return std::max(node_count * percent / 100, min_count);
   };
@@ -54,7 +56,7 @@ class ScaleRun {
   explicit ScaleRun(const Arguments& arguments)
       : arguments_(arguments),
         simulation_(arguments.seed),
-        cluster_(simulation_, create_cluster_options(arguments.node_count)) {
+        cluster_(simulation_, create_cluster_options(arguments)) {
     for (const SimulatedNode* node : cluster_.list_nodes(Role::coordinator)) {
       coordinator_hosts_.push_back(&node->host);
       node->host.start_measuring_cpu_time();
@@ -76,13 +78,16 @@ class ScaleRun {
         "cores | longest gap, ms |\n"
         "| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |\n");
     measure_step("start all nodes", {}, [this] { return cluster_.is_ready(); });
+    change_size_ = 0;
     start_channels();
     measure_step("start all channels", {},
                  [this] { return accepted_count_ + failed_count_ >= channels_.size(); });
     measure_step("settle", {});
+    const uint64_t size_per_start = change_size_ / channels_.size();
     measure_events();
     fmt::print("\nchannels={} accepted={} failed={} acknowledged_units={} other_units={}\n", channels_.size(),
                accepted_count_, failed_count_, acknowledged_unit_count_, other_unit_count_);
+    fmt::print("control_bytes_per_start={}\n", size_per_start);
     return accepted_count_ == channels_.size() && failed_count_ == 0 && other_unit_count_ == 0;
   }
 
@@ -139,6 +144,9 @@ class ScaleRun {
       return;
     ++traffic_.control_message_count;
     traffic_.control_size += frame_header_size + frame.body.size();
+    if (frame.type != Heartbeat::type && frame.type != Echo::type && frame.type != ReportLoad::type &&
+        frame.type != ReportActivity::type)
+      change_size_ += frame_header_size + frame.body.size();
   }
 
   void start_channels() {
@@ -291,7 +299,8 @@ class ScaleRun {
 
   std::chrono::nanoseconds sum_coordinator_cpu_time() const {
     std::chrono::nanoseconds total{};
-    for (const SimulatedRuntime* host : coordinator_hosts_) total += host->get_cpu_time();
+    for (const SimulatedRuntime* host : coordinator_hosts_)
+      total += host->has_cpu_costs() ? host->get_charged_cpu_time() : host->get_cpu_time();
     return total;
   }
 
@@ -304,6 +313,8 @@ class ScaleRun {
   Duration longest_gap_{};
   PlacementMeter meter_;
   Traffic traffic_;
+  /// The control traffic that is not periodic.
+  uint64_t change_size_ = 0;
   size_t accepted_count_ = 0;
   size_t failed_count_ = 0;
   uint64_t acknowledged_unit_count_ = 0;
@@ -330,6 +341,8 @@ int main(int argument_count, char** argument_values) {
   app.add_option("--step-duration-s", arguments.step_duration_s, "Simulated time after each event")
       ->check(CLI::Range(1, 600));
   app.add_option("--seed", arguments.seed, "Fixes all delays and choices");
+  app.add_flag("--charge-coordinators", arguments.charges_coordinators,
+               "Their code takes its measured CPU time, and their sockets a modelled one; not reproducible");
   app.add_option("--events", arguments.groups, "Groups of events; separate runs of each finish sooner")
       ->check(CLI::IsMember(std::vector(arguments.groups)));
   CLI11_PARSE(app, argument_count, argument_values);

@@ -203,7 +203,11 @@ void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
   std::vector<std::pair<ChannelId, std::string_view>> failed_starts;
   std::vector<ChannelId> expired;
   const Duration elapsed = state_.now() - std::exchange(last_check_time_, state_.now());
-  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+  std::vector<ChannelId> ids;
+  std::ranges::merge(state_.get_index().get_ids(ChannelState::starting),
+                     state_.get_index().get_ids(ChannelState::ended), std::back_inserter(ids));
+  for (const ChannelId id : ids) {
+    const ChannelEntry& channel = *state_.get_view().find_channel(id);
     const Duration age = state_.now() - state_.get_status(id).state_time;
     if (channel.state == ChannelState::starting) {
       if (is_link_state_known && std::ranges::any_of(channel.replicas, is_disconnected)) {

@@ -57,9 +57,9 @@ DiskSpaceShedder::Actions DiskSpaceShedder::plan_actions() {
     needed_sizes[merger] = 0;
     if (state_.get_status(merger).load.disk.is_full) full_times_.try_emplace(merger, state_.now());
   }
-  for (const ChannelEntry* channel : list_channels(state_, limits)) {
-    const int64_t size = compute_min_size(*channel);
-    for (const NodeId merger : channel->replicas) needed_sizes[merger] += size;
+  for (const ChannelEntry& channel : list_channels(state_, limits)) {
+    const int64_t size = compute_min_size(channel);
+    for (const NodeId merger : channel.replicas) needed_sizes[merger] += size;
   }
   Actions actions;
   expire_ended_channels(limits, needed_sizes, actions);
@@ -91,8 +91,7 @@ void DiskSpaceShedder::expire_ended_channels(const Sizes& limits, const Sizes& n
     return full_times_.contains(merger) ||
            (limits.contains(merger) && 2 * needed_sizes.at(merger) > limits.at(merger));
   };
-  for (const ChannelEntry* entry : list_channels(state_, limits)) {
-    const ChannelEntry& channel = *entry;
+  for (const ChannelEntry& channel : list_channels(state_, limits)) {
     const ChannelId id = channel.id;
     if (channel.state < ChannelState::stopping || !channel.config || !affects_quorum(channel, is_blocked))
       continue;
@@ -109,23 +108,23 @@ void DiskSpaceShedder::expire_ended_channels(const Sizes& limits, const Sizes& n
 
 void DiskSpaceShedder::end_lowest_channels(const Sizes& limits, Actions& actions) const {
   ChannelList channels = list_channels(state_, limits);
-  std::erase_if(channels, [](const ChannelEntry* channel) { return channel->state != ChannelState::live; });
-  std::ranges::sort(channels, {}, [](const ChannelEntry* channel) { return get_channel_rank(*channel); });
+  std::erase_if(channels, [](const ChannelEntry& channel) { return channel.state != ChannelState::live; });
+  std::ranges::sort(channels, {}, [](const ChannelEntry& channel) { return get_channel_rank(channel); });
   Sizes kept_sizes;
-  for (const ChannelEntry* channel : channels) {
-    const int64_t size = compute_min_size(*channel);
+  for (const ChannelEntry& channel : channels) {
+    const int64_t size = compute_min_size(channel);
     // The end of a merger's only channel would help no other.
     const auto lacks_space = [&](NodeId merger) {
       return limits.contains(merger) && kept_sizes[merger] != 0 &&
-             kept_sizes[merger] + size > limits.at(merger) && !can_move_replica(state_, *channel, merger);
+             kept_sizes[merger] + size > limits.at(merger) && !can_move_replica(state_, channel, merger);
     };
-    if (!affects_quorum(*channel, lacks_space)) {
-      for (const NodeId merger : channel->replicas) kept_sizes[merger] += size;
+    if (!affects_quorum(channel, lacks_space)) {
+      for (const NodeId merger : channel.replicas) kept_sizes[merger] += size;
       continue;
     }
-    actions.ended_channels[channel->id] = fmt::format(
+    actions.ended_channels[channel.id] = fmt::format(
         "the cluster has lost capacity and ends its lowest channels: the disk of node {:?} is full",
-        state_.get_view().find_node(*std::ranges::find_if(channel->replicas, lacks_space))->name);
+        state_.get_view().find_node(*std::ranges::find_if(channel.replicas, lacks_space))->name);
   }
 }
 

@@ -1,12 +1,26 @@
 #include "roles/coordinator/metadata/entry_merge.h"
 
-#include "adapters/directory/config_copies.h"
+#include "base/core/reservation.h"
 
 namespace tracksplit {
 namespace {
 
 auto get_placement_order(const ChannelEntry& channel) {
   return std::pair(channel.get_generation_term(), channel.placement_version);
+}
+
+/// Coordinators before peer protocol 4 do not count `revision`, so the parameters come first.
+std::pair<uint64_t, uint32_t> get_config_order(const ChannelConfig& config) {
+  return {get_parameters_revision(config), config.revision};
+}
+
+void merge_config(std::optional<ChannelConfig>& config, ChannelConfig other) {
+  if (!config) {
+    config = std::move(other);
+    return;
+  }
+  if (get_config_order(other) > get_config_order(*config)) std::swap(*config, other);
+  adopt_reservation(*config, other);
 }
 
 }  // namespace

@@ -76,7 +76,7 @@ NodeId choose_next_leader(const ClusterState& state, const ChannelEntry& channel
   if (channel.state != ChannelState::live || status.leader != source || !state.is_available(source) ||
       is_recent)
     return NodeId::none;
-  const int64_t weight = compute_replica_demand(*channel.config).weight;
+  const int64_t weight = status.demand.weight;
   const auto get_rank = [&](NodeId merger) {
     return std::tuple(state.had_busy_network(merger), state.is_avoided(merger),
                       is_standby(state, channel, merger), state.get_status(merger).usage.leader_weight);

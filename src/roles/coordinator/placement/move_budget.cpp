@@ -29,7 +29,7 @@ constexpr double late_rate_factor = 0.25;
 
 }  // namespace
 
-void MoveBudget::update(float late_share, bool is_link_state_known) {
+void MoveBudget::update(float late_share, bool is_link_state_known, const ChannelList& channels) {
   const Instant now = state_.now();
   are_channels_late_ = late_share > max_late_share;
   const auto merger_count = std::ranges::count_if(state_.get_view().get_nodes(), [this](const auto& item) {
@@ -42,7 +42,7 @@ void MoveBudget::update(float late_share, bool is_link_state_known) {
 
   if (!is_link_state_known) return;
   const bool was_in_outage = is_in_outage();
-  if (are_many_mergers_failing()) {
+  if (are_many_mergers_failing(channels)) {
     if (!failure_start_time_) failure_start_time_ = now;
     if (!was_in_outage) {
       hold_end_time_ = now + hold_time;
@@ -79,10 +79,10 @@ bool MoveBudget::is_zone_silent() const {
   });
 }
 
-bool MoveBudget::are_many_mergers_failing() const {
+bool MoveBudget::are_many_mergers_failing(const ChannelList& channels) const {
   std::set<NodeId> lagging_mergers;
-  for (const auto& [id, channel] : state_.get_view().get_channels()) {
-    const ChannelStatus& status = state_.get_status(id);
+  for (const ChannelEntry& channel : channels) {
+    const ChannelStatus& status = state_.get_status(channel.id);
     if (channel.state == ChannelState::live && status.lagging_voter != NodeId::none &&
         state_.now() - status.lagging_since >= state_.get_policy().repair_delay)
       lagging_mergers.insert(status.lagging_voter);

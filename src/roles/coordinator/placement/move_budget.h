@@ -14,7 +14,8 @@ class MoveBudget {
 
   /// Call it before each pass. `late_share` is the share of the live channels that are late. Without
   /// `is_link_state_known`, a merger that is not connected may still be looking for this coordinator.
-  void update(float late_share, bool is_link_state_known);
+  /// `channels` must include those that have a lagging voter.
+  void update(float late_share, bool is_link_state_known, const ChannelList& channels);
 
   /// Many mergers are failing, or have been until recently.
   bool is_in_outage() const { return state_.now() < outage_end_time_; }
@@ -32,7 +33,7 @@ class MoveBudget {
   void count_leader_move();
 
  private:
-  bool are_many_mergers_failing() const;
+  bool are_many_mergers_failing(const ChannelList& channels) const;
   bool is_zone_silent() const;
 
   const ClusterState& state_;

@@ -32,6 +32,8 @@ constexpr int64_t leaders_per_move = 24;
 constexpr int64_t replica_imbalance_percent = 25;
 /// A merger that still fetches this many histories is not balanced, so that repairs keep the disks.
 constexpr int64_t max_incomplete_count = 4;
+/// Per interval. In a larger cluster, the channels take turns in rebalancing.
+constexpr size_t max_rebalanced_channel_count = 2000;
 
 /// Between two copies of a log that one leader of few channels sends to standbys. Their heads, of about 2 s
 /// each, then add about one channel to its traffic.
@@ -61,6 +63,7 @@ size_t count_conflicts(const ClusterState& state, const ChannelEntry& channel, N
 
 void ReplicaMover::handle_report(NodeId leader, const ChannelReport& report) {
   const ChannelEntry& channel = *state_.get_view().find_channel(report.channel);
+  unsettled_ids_.insert(channel.id);
   if (channel.state == ChannelState::starting || is_takeover_pending(channel)) return;
   ChannelStatus& status = state_.get_status(channel.id);
   status.settled_placement_version = report.settled_placement_version;
@@ -80,15 +83,16 @@ void ReplicaMover::plan_moves(float late_share, bool is_link_state_known) {
   if (state_.now() < next_evacuation_time_) return;
   next_evacuation_time_ = state_.now() + evacuation_interval;
   is_link_state_known_ = is_link_state_known;
-  budget_.update(late_share, is_link_state_known);
+  const ChannelList channels = list_irregular_channels();
+  budget_.update(late_share, is_link_state_known, channels);
   incoming_counts_.clear();
-  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+  for (const ChannelEntry& channel : channels) {
     // A channel without a running leader copies nothing.
-    if (is_changing_member(channel) && is_running(state_.get_status(id).leader))
+    if (is_changing_member(channel) && is_running(state_.get_status(channel.id).leader))
       ++incoming_counts_[channel.replicas.back()];
   }
   MoveCounts move_counts;
-  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+  for (const ChannelEntry& channel : channels) {
     if (!is_movable(channel)) continue;
     adopt_leader(channel);
     evacuate_leader(channel, move_counts);
@@ -98,9 +102,32 @@ void ReplicaMover::plan_moves(float late_share, bool is_link_state_known) {
   const std::vector<NodeId> stable_mergers = update_stable_mergers();
   if (state_.now() < next_rebalance_time_) return;
   next_rebalance_time_ = state_.now() + rebalance_interval;
-  rebalance_leaders();
-  if (budget_.allows_rebalancing()) rebalance_replicas(stable_mergers);
-  update_entry_edges();
+  const ChannelList candidates = list_rebalanced_channels();
+  rebalance_leaders(candidates);
+  if (budget_.allows_rebalancing()) rebalance_replicas(stable_mergers, channels, candidates);
+  update_entry_edges(candidates);
+}
+
+ChannelList ReplicaMover::list_irregular_channels() {
+  std::erase_if(unsettled_ids_, [this](ChannelId id) {
+    const ChannelEntry* channel = state_.get_view().find_channel(id);
+    if (channel == nullptr) return true;
+    const ChannelStatus& status = state_.get_status(id);
+    return status.leader == channel->replicas.front() && status.lagging_voter == NodeId::none &&
+           status.complete_voter_count == replication_factor &&
+           status.settled_placement_version == channel->placement_version;
+  });
+  std::vector<ChannelId> ids(unsettled_ids_.begin(), unsettled_ids_.end());
+  std::ranges::copy(state_.get_index().get_changing_ids(), std::back_inserter(ids));
+  return state_.get_index().list_by_merger(
+      [this](NodeId merger) { return !state_.is_eligible(merger) || state_.is_avoided(merger); },
+      std::move(ids));
+}
+
+ChannelList ReplicaMover::list_rebalanced_channels() {
+  return state_.get_index().list_by_merger(
+      [this](NodeId merger) { return state_.is_available(merger) && state_.has_busy_network(merger); },
+      rotation_.take_ids(state_.get_view(), max_rebalanced_channel_count));
 }
 
 bool ReplicaMover::has_failed(NodeId merger) const {
@@ -350,7 +377,7 @@ void ReplicaMover::rebalance_followers(const ChannelEntry& channel) {
   const int64_t excess = source_weight - state_.get_status(standby).usage.follower_weight;
   const DirectoryView& view = state_.get_view();
   if (excess <= source_weight * replica_imbalance_percent / 100 +
-                    2 * compute_replica_demand(*channel.config).weight ||
+                    2 * state_.get_status(channel.id).demand.weight ||
       state_.had_busy_network(leader) || state_.is_avoided(standby) || !may_start_copy(leader, standby) ||
       count_conflicts(state_, channel, standby, *view.find_node(standby)) != 0)
     return;
@@ -363,11 +390,11 @@ void ReplicaMover::swap_followers(const ChannelEntry& channel) {
   state_.set_placement(channel.id, {channel.replicas[0], channel.replicas[2], channel.replicas[1]}, {});
 }
 
-void ReplicaMover::rebalance_leaders() {
+void ReplicaMover::rebalance_leaders(const ChannelList& channels) {
   MoveCounts move_counts;
   // The channels that can return to their home zone go first.
   for (const bool is_return : {true, false}) {
-    for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    for (const ChannelEntry& channel : channels) {
       if (!is_movable(channel) || is_changing_member(channel)) continue;
       const NodeId source = channel.replicas.front();
       if (is_return && (channel.entry_edges.empty() || is_in_home_zone(state_, channel, source))) continue;
@@ -386,11 +413,11 @@ void ReplicaMover::rebalance_leaders() {
   }
 }
 
-void ReplicaMover::update_entry_edges() {
-  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+void ReplicaMover::update_entry_edges(const ChannelList& channels) {
+  for (const ChannelEntry& channel : channels) {
     if (!budget_.allows_rebalancing()) return;
     if (!is_movable(channel) || !is_balanceable(channel)) continue;
-    std::vector<NodeId> edges = choose_entry_edges(state_, id, channel.replicas, channel.entry_edges);
+    std::vector<NodeId> edges = choose_entry_edges(state_, channel.id, channel.replicas, channel.entry_edges);
     if (edges == channel.entry_edges) {
       rebalance_followers(channel);
       continue;
@@ -402,11 +429,12 @@ void ReplicaMover::update_entry_edges() {
   }
 }
 
-void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers) {
+void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers,
+                                      const ChannelList& irregular_channels, const ChannelList& candidates) {
   IncomingCounts incomplete_counts;
-  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+  for (const ChannelEntry& channel : irregular_channels) {
     if (channel.state == ChannelState::live &&
-        state_.get_status(id).complete_voter_count < replication_factor)
+        state_.get_status(channel.id).complete_voter_count < replication_factor)
       ++incomplete_counts[channel.replicas.back()];
   }
   // The lightest merger of each zone receives at most one replica per pass.
@@ -420,6 +448,9 @@ void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers) {
     const NodeEntry*& lightest = targets.try_emplace(node->zone, node).first->second;
     if (usage.demand.weight < state_.get_status(lightest->id).usage.demand.weight) lightest = node;
   }
+  ChannelList balanceable;
+  std::ranges::copy_if(candidates, std::back_inserter(balanceable),
+                       [this](const ChannelEntry& channel) { return is_balanceable(channel); });
   for (const auto& [zone, target] : targets) {
     if (!budget_.allows_rebalancing()) return;
     // Of the possible moves, prefer one that separates machines or zones, then locality, then the heaviest
@@ -428,8 +459,8 @@ void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers) {
     NodeId best_source = NodeId::none;
     std::tuple<size_t, int64_t, int64_t> best_rank;
     const MergerUsage& target_usage = state_.get_status(target->id).usage;
-    for (const auto& [id, channel] : state_.get_view().get_channels()) {
-      if (contains_node(channel.replicas, target->id) || !is_balanceable(channel)) continue;
+    for (const ChannelEntry& channel : balanceable) {
+      if (contains_node(channel.replicas, target->id) || !channel.retiring.empty()) continue;
       for (const NodeId source : std::span(channel.replicas).subspan(1)) {
         const int64_t peer_count = std::ranges::count_if(channel.replicas, [&](NodeId member) {
           return member != source && target_usage.replica_peers.contains(member);
@@ -453,7 +484,7 @@ bool ReplicaMover::should_move(const ChannelEntry& channel, NodeId source, const
       count_conflicts(state_, channel, source, *state_.get_view().find_node(source));
   const size_t target_conflict_count = count_conflicts(state_, channel, source, target);
   if (target_conflict_count > source_conflict_count) return false;
-  const ReplicaDemand demand = compute_replica_demand(*channel.config);
+  const ReplicaDemand demand = state_.get_status(channel.id).demand;
   if (find_exhausted_resource(state_, target, demand) != nullptr) return false;
   if (find_exhausted_share(state_, target, demand) != nullptr) return false;
   if (target_conflict_count < source_conflict_count) return true;
@@ -484,6 +515,7 @@ void ReplicaMover::set_preferred_leader(const ChannelEntry& channel, NodeId lead
   std::vector<NodeId> replicas = channel.replicas;
   const auto position = std::ranges::find(replicas, leader);
   std::rotate(replicas.begin(), position, position + 1);
+  unsettled_ids_.insert(channel.id);
   state_.set_placement(channel.id, std::move(replicas), channel.retiring);
 }
 

@@ -21,6 +21,9 @@ class ReplicaMover {
  private:
   using MoveCounts = std::map<NodeId, int>;
 
+  /// Returns the channels that may need a repair or an evacuation.
+  ChannelList list_irregular_channels();
+  ChannelList list_rebalanced_channels();
   bool has_failed(NodeId merger) const;
   /// A merger that is lost or draining will not return, so its work never waits for the budget.
   bool is_leaving_for_good(NodeId merger) const;
@@ -51,13 +54,13 @@ class ReplicaMover {
   /// Moves the entries of `channel` to its standby, if that stores far fewer than its first follower.
   void rebalance_followers(const ChannelEntry& channel);
   void swap_followers(const ChannelEntry& channel);
-  void rebalance_leaders();
+  void rebalance_leaders(const ChannelList& channels);
   /// Returns the follower that should lead `channel`, among those that pass `is_allowed`, or none.
   NodeId choose_leader_move(const ChannelEntry& channel, bool has_source_budget,
                             const std::function<bool(NodeId)>& is_allowed) const;
   /// Gives a new home zone to the channels whose leaders stay away, and replaces failed entry edges.
-  void update_entry_edges();
-  void rebalance_replicas(const std::vector<NodeId>& mergers);
+  void update_entry_edges(const ChannelList& channels);
+  void rebalance_replicas(const std::vector<NodeId>& mergers, const ChannelList& irregular_channels, const ChannelList& candidates);
   bool should_move(const ChannelEntry& channel, NodeId source, const NodeEntry& target) const;
   NodeId find_least_leading_follower(const ChannelEntry& channel) const;
   void set_preferred_leader(const ChannelEntry& channel, NodeId leader);
@@ -72,6 +75,9 @@ class ReplicaMover {
   std::map<NodeId, Instant> eligible_since_;
   /// When each merger may take part in the next copy to a standby.
   std::map<NodeId, Instant> next_copy_times_;
+  /// Includes every channel whose last report does not show its placement with three complete voters.
+  std::set<ChannelId> unsettled_ids_;
+  ChannelRotation rotation_;
   /// As of the current pass.
   IncomingCounts incoming_counts_;
   bool is_link_state_known_ = false;

@@ -79,8 +79,7 @@ void TakeoverPlanner::check_channels() {
 
   const std::map<ChannelId, Instant> previous_times = std::exchange(abandon_times_, {});
   const auto is_lost = [this](NodeId merger) { return state_.get_node_state(merger) == NodeState::lost; };
-  for (const ChannelEntry* entry : state_.get_index().list_by_merger(is_lost)) {
-    const ChannelEntry& channel = *entry;
+  for (const ChannelEntry& channel : state_.get_index().list_by_merger(is_lost)) {
     const ChannelId id = channel.id;
     if (channel.state == ChannelState::starting || channel.is_log_lost ||
         !is_lost(channel.replicas.front()) || !list_remaining_holders(channel, view.get_nodes()).empty())

@@ -1,6 +1,10 @@
 // Which nodes get a channel's entry, from the coordinator and without one.
 
+#include <fmt/format.h>
+
+#include "adapters/directory/holders.h"
 #include "adapters/directory/name_watches.h"
+#include "adapters/directory/routes.h"
 #include "roles/coordinator/control_plane_fixture.h"
 
 namespace tracksplit {
@@ -183,6 +187,22 @@ TEST_P(NameWatchTest, NodeThatIsCutOffFromTheCoordinatorsLearnsATakeoverAndAStop
   EXPECT_TRUE(get_directory().get_channels().at(news_).is_stopped);
 }
 
+TEST_P(NameWatchTest, RouteMovesToTheMergersThatJoin) {
+  for (int index = 0; index < 60; ++index) add_merger(index % 3);
+  wait_for_nodes();
+  const RouteTable routes(get_view().get_nodes());
+  for (const TestNode* merger : mergers_) {
+    const NodeId id = merger->entry.id;
+    const ChannelEntry* entry = merger->directory->find_channel(news_);
+    EXPECT_EQ(entry != nullptr && entry->config,
+              routes.has_route(id, "news") || is_holder(get_entry(news_), id));
+    EXPECT_TRUE(entry == nullptr || *entry == get_entry(news_));
+  }
+  kill_coordinators();
+  EXPECT_LT(look_up("news"), 30ms);
+  expect_live_entry();
+}
+
 TEST_P(NameWatchTest, LookupEndsAtItsTimeoutWithoutAnyAnswer) {
   kill_coordinators();
   for (TestNode* merger : mergers_) merger->host.pause();
@@ -205,6 +225,40 @@ TEST_P(NameWatchTest, NamesBeyondTheLimitsAreNotWatched) {
   simulation_.run_for(3s);
   look_up("news");
   expect_live_entry();
+}
+
+class StartTrafficTest : public ControlPlaneTest {
+ protected:
+  /// Returns the bytes of all messages that are not periodic, per start.
+  double measure_starts() {
+    simulation_.run_for(1s);
+    size_ = 0;
+    constexpr int count = 20;
+    for (int index = 0; index < count; ++index) start_channel(fmt::format("channel-{:03}", channel_count_++));
+    return static_cast<double>(size_) / count;
+  }
+
+  size_t size_ = 0;
+  int channel_count_ = 0;
+};
+
+TEST_F(StartTrafficTest, DoesNotGrowWithTheNodes) {
+  start_cluster(30);
+  simulation_.get_network().add_frame_observer(
+      [this](const SimulatedRuntime&, const SimulatedRuntime&, const Frame& frame) {
+        if (frame.type / 100 == DirectoryUpdate::type / 100 && frame.type != ReportLoad::type &&
+            frame.type != ReportActivity::type)
+          size_ += frame.body.size();
+      });
+  const double small_size = measure_starts();
+  new_nodes_watch_all_names_ = false;
+  for (int index = 0; index < 60; ++index) {
+    add_merger(index % 3);
+    add_node({.role = index % 2 == 0 ? Role::ingest : Role::edge});
+  }
+  wait_for_nodes();
+  // In the small cluster, a merger more often holds both the log and the route.
+  EXPECT_NEAR(measure_starts() / small_size, 1, 0.1);
 }
 
 }  // namespace
