@@ -81,7 +81,8 @@ void LoadNode::follow_channel(ChannelId id) {
 }
 
 void LoadNode::handle_node_change(NodeId id) {
-  if (role_ != Role::merger) return;
+  const NodeEntry* node = directory_.find_node(id);
+  if (role_ != Role::merger || (node != nullptr && node->role != Role::merger)) return;
   for (const auto& [channel, entry] : directory_.get_channels()) {
     if (std::ranges::count(entry.replicas, id) != 0) follow_channel(channel);
   }

@@ -15,9 +15,9 @@ CacheUpdater::CacheUpdater(Runtime& runtime, const DirectoryView& view, const Di
       cache_(decode_directory_cache(options.cache)),
       timer_(runtime.create_timer([this] { store_cache(); })) {}
 
-void CacheUpdater::handle_update(bool has_node_change) {
+void CacheUpdater::handle_update(const std::vector<NodeId>& changed_nodes) {
   const ViewVersion version = view_.get_version();
-  const bool has_new_merger = has_node_change && update_mergers();
+  const bool has_new_merger = update_mergers(changed_nodes);
   if (has_new_merger || version.cluster_id != cache_.version.cluster_id) {
     // After a restart, the node fetches no view below this version, so it must not rise with every write.
     cache_.version = version;
@@ -30,17 +30,23 @@ void CacheUpdater::handle_update(bool has_node_change) {
   }
 }
 
-bool CacheUpdater::update_mergers() {
-  std::vector<DirectoryCache::Merger> mergers;
-  for (const auto& [id, node] : view_.get_nodes()) {
-    if (node.role == Role::merger) mergers.push_back({id, node.peer_address});
+bool CacheUpdater::update_mergers(const std::vector<NodeId>& changed_nodes) {
+  std::vector<DirectoryCache::Merger>& mergers = cache_.mergers;
+  if (!std::exchange(has_view_, true))
+    std::erase_if(mergers, [this](const auto& merger) { return view_.find_node(merger.id) == nullptr; });
+  bool has_new_merger = false;
+  for (const NodeId id : changed_nodes) {
+    const NodeEntry* node = view_.find_node(id);
+    auto cached = std::ranges::lower_bound(mergers, id, {}, &DirectoryCache::Merger::id);
+    const bool is_cached = cached != mergers.end() && cached->id == id;
+    if (node == nullptr || node->role != Role::merger) {
+      if (is_cached) mergers.erase(cached);
+    } else if (!is_cached || cached->peer_address != node->peer_address) {
+      if (!is_cached) cached = mergers.insert(cached, {id});
+      cached->peer_address = node->peer_address;
+      has_new_merger = true;
+    }
   }
-  const auto is_cached = [this](const DirectoryCache::Merger& merger) {
-    const auto found = std::ranges::lower_bound(cache_.mergers, merger.id, {}, &DirectoryCache::Merger::id);
-    return found != cache_.mergers.end() && *found == merger;
-  };
-  const bool has_new_merger = !std::ranges::all_of(mergers, is_cached);
-  cache_.mergers = std::move(mergers);
   return has_new_merger;
 }
 

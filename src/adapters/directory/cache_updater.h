@@ -16,17 +16,19 @@ class CacheUpdater {
   const std::vector<DirectoryCache::Merger>& get_mergers() const { return cache_.mergers; }
 
   /// Call it after each update of the view.
-  void handle_update(bool has_node_change);
+  void handle_update(const std::vector<NodeId>& changed_nodes);
 
  private:
   /// Returns whether a merger is new, or has a new address.
-  bool update_mergers();
+  bool update_mergers(const std::vector<NodeId>& changed_nodes);
   void store_cache();
 
   Runtime& runtime_;
   const DirectoryView& view_;
   const DirectoryClientOptions& options_;
+  /// Its mergers are in the order of their ids.
   DirectoryCache cache_;
+  bool has_view_ = false;
   Instant last_store_time_ = Instant::min();
   std::unique_ptr<Timer> timer_;
 };

@@ -335,7 +335,7 @@ class DirectoryClient::Impl {
                                   !update.removed_blocks.empty();
     const ViewChanges changes = view_.apply_update(std::move(update));
     // The cluster id is durable before any handler stores data of that cluster.
-    cache_.handle_update(!changes.nodes.empty());
+    cache_.handle_update(changes.nodes);
     server_.handle_update(!changes.nodes.empty(), is_registered_);
     if (has_block_change && handlers_.on_block_change) handlers_.on_block_change();
     for (const NodeId node : changes.nodes) {
