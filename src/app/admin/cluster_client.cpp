@@ -108,9 +108,8 @@ void ClusterClient::get_cluster(const Handler& on_result) {
 }
 
 void ClusterClient::list_nodes(const Handler& on_result) {
-  get_cluster([on_result](AdminResult result) {
-    if (result.outcome == AdminOutcome::ok) result.body = {{"nodes", std::move(result.body["nodes"])}};
-    on_result(std::move(result));
+  query_leader("", on_result, [on_result](json status) {
+    on_result({.body = {{"nodes", std::move(status["nodes"])}}});
   });
 }
 

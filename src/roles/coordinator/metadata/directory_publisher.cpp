@@ -69,8 +69,8 @@ void DirectoryPublisher::remove_subscriber(LinkId link) {
 
 void DirectoryPublisher::remove_watcher(LinkId link, const std::string& name) {
   const auto found = watchers_.find(name);
-  std::erase(found->second, link);
-  if (found->second.empty()) watchers_.erase(found);
+  std::erase(found->second.links, link);
+  if (found->second.links.empty()) watchers_.erase(found);
 }
 
 void DirectoryPublisher::watch_names(LinkId link_id, const WatchNames& request) {
@@ -83,15 +83,16 @@ void DirectoryPublisher::watch_names(LinkId link_id, const WatchNames& request) 
   }
   const bool includes_configs = subscriber.role == Role::ingest;
   for (const auto& [name, digest] : request.added) {
-    if (!subscriber.watched_names.contains(name)) {
-      if (name.size() > max_watched_name_size || subscriber.watched_names.size() >= max_watched_name_count) {
-        throw ProtocolError(fmt::format("a watch exceeds max_name_size={} or max_name_count={}",
-                                        max_watched_name_size, max_watched_name_count));
-      }
-      subscriber.watched_names.insert(name);
-      watchers_[name].push_back(link_id);
+    if (name.size() > max_watched_name_size || (subscriber.watched_names.size() >= max_watched_name_count &&
+                                                !subscriber.watched_names.contains(name))) {
+      throw ProtocolError(fmt::format("a watch exceeds max_name_size={} or max_name_count={}",
+                                      max_watched_name_size, max_watched_name_count));
     }
-    if (digest == compute_name_digest(view_, name, includes_configs)) continue;
+    Watchers& watchers = watchers_[name];
+    if (subscriber.watched_names.insert(name).second) watchers.links.push_back(link_id);
+    std::optional<uint64_t>& own_digest = watchers.digests.at(includes_configs ? 1 : 0);
+    if (!own_digest) own_digest = compute_name_digest(view_, name, includes_configs);
+    if (digest == own_digest) continue;
     link->send(NameEntries{name, copy_name_entries(view_, name, includes_configs),
                            view_.get_next_channel_id(),
                            /*is_current=*/true});
@@ -101,13 +102,18 @@ void DirectoryPublisher::watch_names(LinkId link_id, const WatchNames& request) 
 
 std::span<const LinkId> DirectoryPublisher::list_watchers(const std::string& name) const {
   const auto found = watchers_.find(name);
-  return found != watchers_.end() ? found->second : std::span<const LinkId>();
+  return found != watchers_.end() ? found->second.links : std::span<const LinkId>();
+}
+
+void DirectoryPublisher::reset_digests(const std::string& name) {
+  if (const auto found = watchers_.find(name); found != watchers_.end()) found->second.digests = {};
 }
 
 DirectoryPublisher::Distribution DirectoryPublisher::apply_update(const DirectoryUpdate& update) {
   Distribution distribution;
   std::map<ChannelId, PreviousEntry> previous_entries;
   for (const ChannelEntry& entry : update.channels) {
+    reset_digests(entry.name);
     PreviousEntry& previous = previous_entries[entry.id];
     if (const ChannelEntry* stored = view_.find_channel(entry.id)) {
       previous = {merger_entries_.list_mergers(*stored), true, stored->config == entry.config};
@@ -117,6 +123,7 @@ DirectoryPublisher::Distribution DirectoryPublisher::apply_update(const Director
   for (const ChannelId id : update.removed_channels) {
     const ChannelEntry* stored = view_.find_channel(id);
     if (stored == nullptr) continue;
+    reset_digests(stored->name);
     for (const LinkId link : list_watchers(stored->name)) distribution[link].removed_ids.push_back(id);
     for (const NodeId merger : merger_entries_.list_mergers(*stored)) {
       if (const auto link = merger_links_.find(merger); link != merger_links_.end())

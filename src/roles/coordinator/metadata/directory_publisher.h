@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <set>
-#include <unordered_map>
 
 #include "adapters/directory/directory_view.h"
 #include "adapters/links/link_pool.h"
@@ -19,7 +21,7 @@ class DirectoryPublisher {
   struct Subscriber {
     NodeId node = NodeId::none;
     Role role = Role::coordinator;
-    std::set<std::string> watched_names;
+    absl::flat_hash_set<std::string> watched_names;
   };
 
   DirectoryPublisher(LinkPool& links, DirectoryUpdate snapshot);
@@ -52,10 +54,16 @@ class DirectoryPublisher {
     bool is_changed = true;
     bool has_same_config = false;
   };
+  struct Watchers {
+    std::vector<LinkId> links;
+    /// Without and with configurations; empty until it is needed. After a failover, every watcher asks.
+    std::array<std::optional<uint64_t>, 2> digests;
+  };
   using Distribution = std::map<LinkId, ChannelChanges>;
 
   void remove_watcher(LinkId link, const std::string& name);
   std::span<const LinkId> list_watchers(const std::string& name) const;
+  void reset_digests(const std::string& name);
   /// Applies `update` to `view_`, and returns who gets which of its entries, and of the routes that it moves.
   Distribution apply_update(const DirectoryUpdate& update);
   void distribute_entry(const ChannelEntry& entry, const PreviousEntry& previous,
@@ -71,7 +79,7 @@ class DirectoryPublisher {
   MergerEntries merger_entries_{view_};
   std::map<LinkId, Subscriber> subscribers_;
   std::map<NodeId, LinkId> merger_links_;
-  std::unordered_map<std::string, std::vector<LinkId>> watchers_;
+  absl::flat_hash_map<std::string, Watchers> watchers_;
 };
 
 }  // namespace tracksplit

@@ -181,12 +181,15 @@ void add_channel_summary(StatusDocument& status, const ClusterState& state, cons
   if (selector.empty()) return add_audience_metrics(status, state, monitor);
   json& descriptions = status.details["channels"] = json::array();
   if (selector == "!") return add_name_lists(status.details, state, monitor);
-  const std::set<std::string> names = absl::StrSplit(selector, ',');
-  for (const auto& [id, channel] : state.get_view().get_channels()) {
-    if (selector == "*" || names.contains(channel.name))
-      descriptions.push_back(describe_incarnation(state, monitor, id));
+  if (selector != "*") {
+    std::set<ChannelId> ids;
+    for (const auto name : absl::StrSplit(selector, ','))
+      std::ranges::copy(state.get_view().list_incarnations(std::string(name)), std::inserter(ids, ids.end()));
+    for (const ChannelId id : ids) descriptions.push_back(describe_incarnation(state, monitor, id));
+    return;
   }
-  if (selector != "*") return;
+  for (const auto& [id, channel] : state.get_view().get_channels())
+    descriptions.push_back(describe_incarnation(state, monitor, id));
   status.details["stopped_channels"] = status.details["revoked_ids"] = status.details["created_channels"] =
       json::array();
   for (const AccessBlock& block : state.get_view().get_blocks()) {
