@@ -66,20 +66,20 @@ constexpr std::array message_checks{&check_round_trip<Messages>...};
 constexpr auto all_message_checks = message_checks<
     Error, Heartbeat, PublishRequest, PublishAccepted, PublishUnit, PublishAck, PublishEnd, WatchRequest,
     WatchAccepted, Bundle, WatchEnded, RegisterNode, RedirectNode, DirectoryUpdate, ChannelConfigNotice,
-    FetchDirectory, FetchedDirectory, OpenChannel, OpenChannelReply, ReportChannel, RequestTakeover, ReportLoad, DrainNode,
-    AdminRequest, AdminReply, OfferLease, ResumeLease, DetachLease, ReserveLease, LeaseAccepted, LeaseRefused,
-    ReleaseLease, Work, WorkResult, ProbeLease, LeaseWarm, FlushLease, PauseLease, ProcessorLoad, Hello,
-    StatusRequest, StatusReply, SilenceReport, Append, AppendReply, VoteRequest, VoteReply, TakeLeadership,
-    RecoveryQuery, RecoveryAnswer, RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply,
-    RelayedClocks, IngestClock, WatchLeader, UnwatchLeader, LeaderNotice, CloseStream, OpenInput, InputUnit,
-    EndInput, InputProgress, Subscribe, ReportAudience, SubscribeAccepted, VideoPart, AudioPart, OutputEnded,
-    SwitchServer, ServerBusy, MergerLag, ReplayOffer, ReplayRequest, ReplayUnit, ReplayEnd, PublishReplayEnd,
-    IngestSealed, ReplayFinished, LogBehind, UnitsLost, PublishTerm, PublishReplayRequest, PublishReplayUnit,
-    CheckStage, CheckStageReply, ReportActivity, RepeatActivity, ReportUnreachable, EventQuery, EventPage,
-    WatchNames, WatchConfirmed, FetchName, NameEntries, ViewBuckets, MergerChannels, BundleCues,
-    TimelineUpdate, PublishCue, PublishCueOutcome, PublishKeptCue, SubmitCue, InputCue, InputCueOutcome,
-    ReplayCues, PayloadRequest, PayloadReply, VideoReferences, ReadHolder, PublishSeal, RequestEarlyRelease,
-    ReleaseCondition, EntriesCommitted, EntriesSynced, LogEntry>;
+    FetchDirectory, FetchedDirectory, OpenChannel, OpenChannelReply, ReportChannel, RequestTakeover,
+    ReportLoad, DrainNode, AdminRequest, AdminReply, OfferLease, ResumeLease, DetachLease, ReserveLease,
+    LeaseAccepted, LeaseRefused, ReleaseLease, Work, WorkResult, ProbeLease, LeaseWarm, FlushLease,
+    PauseLease, ProcessorLoad, Hello, StatusRequest, StatusReply, SilenceReport, Append, AppendReply,
+    VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer, RecoveryFetch, RecoveryEntries,
+    HistoryRequest, HistoryReply, RelayedClocks, IngestClock, WatchLeader, UnwatchLeader, LeaderNotice,
+    CloseStream, OpenInput, InputUnit, EndInput, InputProgress, Subscribe, ReportAudience, SubscribeAccepted,
+    VideoPart, AudioPart, OutputEnded, SwitchServer, ServerBusy, MergerLag, ReplayOffer, ReplayRequest,
+    ReplayUnit, ReplayEnd, PublishReplayEnd, IngestSealed, ReplayFinished, LogBehind, UnitsLost, PublishTerm,
+    PublishReplayRequest, PublishReplayUnit, CheckStage, CheckStageReply, ReportActivity, RepeatActivity,
+    ReportUnreachable, EventQuery, EventPage, WatchNames, WatchConfirmed, FetchName, NameEntries, ViewBuckets,
+    MergerChannels, BundleCues, TimelineUpdate, PublishCue, PublishCueOutcome, PublishKeptCue, SubmitCue,
+    InputCue, InputCueOutcome, ReplayCues, PayloadRequest, PayloadReply, VideoReferences, ReadHolder,
+    PublishSeal, RequestEarlyRelease, ReleaseCondition, EntriesCommitted, EntriesSynced, LogEntry>;
 
 /// Returns the frames of `stream`, encoded again, and the text of the error that ended it.
 std::string split_stream(const Bytes& stream, size_t read_size) {

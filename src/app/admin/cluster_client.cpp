@@ -23,6 +23,24 @@ bool is_leader(const json& status) { return status.is_object() && status.value("
 /// A query to a node that the coordinator knows to have failed would only wait for its timeout.
 bool is_running(const json& node) { return node.at("state") == "up" || node.at("state") == "draining"; }
 
+/// Any ingest may have an encoder that fails. Each query costs a handshake, so a large cluster asks only the
+/// publisher's ingest while the channel in `status` is healthy.
+std::vector<std::string> list_inspected_ingests(const json& status) {
+  constexpr size_t max_small_count = 8;
+  json healthy_ingest;
+  for (const json& channel : status.at("channels")) {
+    if (channel.value("condition", "") == "healthy") healthy_ingest = channel.value("ingest", json());
+  }
+  std::vector<std::string> addresses;
+  std::vector<std::string> own_addresses;
+  for (const json& node : status.at("nodes")) {
+    if (node.at("role") != "ingest" || !is_running(node)) continue;
+    addresses.push_back(node.at("peer_address"));
+    if (node.at("name") == healthy_ingest) own_addresses.push_back(addresses.back());
+  }
+  return addresses.size() <= max_small_count || own_addresses.empty() ? addresses : own_addresses;
+}
+
 json describe_coordinator(const std::string& address, const json& name, const json& status) {
   if (!status.is_object()) return {{"address", address}, {"name", name}, {"state", "unreachable"}};
   const char* state = is_leader(status)                 ? "active"
@@ -129,10 +147,7 @@ void ClusterClient::list_events(const EventQuery& query, const Handler& on_resul
 
 void ClusterClient::inspect_channel(const std::string& name, const Handler& on_result) {
   query_leader(name, on_result, [this, name, on_result](json status) {
-    std::vector<std::string> addresses;
-    for (json& node : status["nodes"]) {
-      if (node["role"] == "ingest" && is_running(node)) addresses.push_back(node["peer_address"]);
-    }
+    const std::vector<std::string> addresses = list_inspected_ingests(status);
     query_statuses(addresses, name, [=, this, status = std::move(status)](const Answers& answers) {
       inspect_replicas(name, status, list_encoder_problems(answers.statuses), on_result);
     });

@@ -376,8 +376,8 @@ void ReplicaMover::rebalance_followers(const ChannelEntry& channel) {
   const int64_t source_weight = state_.get_status(channel.replicas[1]).usage.follower_weight;
   const int64_t excess = source_weight - state_.get_status(standby).usage.follower_weight;
   const DirectoryView& view = state_.get_view();
-  if (excess <= source_weight * replica_imbalance_percent / 100 +
-                    2 * state_.get_status(channel.id).demand.weight ||
+  if (excess <=
+          source_weight * replica_imbalance_percent / 100 + 2 * state_.get_status(channel.id).demand.weight ||
       state_.had_busy_network(leader) || state_.is_avoided(standby) || !may_start_copy(leader, standby) ||
       count_conflicts(state_, channel, standby, *view.find_node(standby)) != 0)
     return;

@@ -60,7 +60,8 @@ class ReplicaMover {
                             const std::function<bool(NodeId)>& is_allowed) const;
   /// Gives a new home zone to the channels whose leaders stay away, and replaces failed entry edges.
   void update_entry_edges(const ChannelList& channels);
-  void rebalance_replicas(const std::vector<NodeId>& mergers, const ChannelList& irregular_channels, const ChannelList& candidates);
+  void rebalance_replicas(const std::vector<NodeId>& mergers, const ChannelList& irregular_channels,
+                          const ChannelList& candidates);
   bool should_move(const ChannelEntry& channel, NodeId source, const NodeEntry& target) const;
   NodeId find_least_leading_follower(const ChannelEntry& channel) const;
   void set_preferred_leader(const ChannelEntry& channel, NodeId leader);
