@@ -60,6 +60,46 @@ TEST_P(ServerFaultTest, SilentServer) {
   expect_gaps_below(170ms);
 }
 
+class UnknownNameTest : public ServerFaultTest {
+ protected:
+  /// Afterwards, no other server of the role has the channel's entry.
+  void restart_other_servers() {
+    for (SimulatedNode* node : get_cluster().list_nodes(GetParam())) {
+      if (node == &get_server(GetParam())) continue;
+      SimulatedCluster::kill_node(*node);
+      get_cluster().start_node(*node);
+    }
+    run_for(500ms);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Roles, UnknownNameTest, testing::Values(Role::ingest, Role::edge),
+                         [](const auto& test) { return test.param == Role::ingest ? "ingest" : "edge"; });
+
+TEST_P(UnknownNameTest, SilentServerWithoutCoordinators) {
+  start_observed_run();
+  const std::vector<SimulatedNode*> coordinators = get_cluster().list_nodes(Role::coordinator);
+  for (SimulatedNode* node : coordinators) SimulatedCluster::kill_node(*node);
+  run_for(3s);
+  restart_other_servers();
+  get_server(GetParam()).host.pause();
+  get_workload().add_live_viewer();
+  run->get_simulation().schedule(3500ms, [=, this] {
+    for (SimulatedNode* node : coordinators) get_cluster().start_node(*node);
+  });
+  expect_gaps_below(170ms);
+}
+
+TEST_P(UnknownNameTest, ServerFallsSilentTogetherWithTheCoordinators) {
+  start_observed_run();
+  restart_other_servers();
+  for (SimulatedNode* node : get_cluster().list_nodes(Role::coordinator)) {
+    node->host.pause();
+    run->get_simulation().schedule(3500ms, [node] { node->host.resume(); });
+  }
+  get_server(GetParam()).host.pause();
+  expect_gaps_below(170ms);
+}
+
 TEST_P(ServerFaultTest, ServerThatReachesOnlyItsClients) {
   start_observed_run();
   const SimulatedNode& server = get_server(GetParam());
