@@ -74,7 +74,11 @@ class DirectoryClient::Impl {
     });
     session_.emplace(
         runtime_, hello_, options_.coordinator_addresses,
-        CoordinatorSession::Handlers{.on_start = [this] { send_registration(); },
+        CoordinatorSession::Handlers{.on_start =
+                                         [this] {
+                                           is_digest_outdated_ = false;
+                                           send_registration();
+                                         },
                                      .on_end = [this] { handle_session_end(); },
                                      .on_frame = [this](const Frame& frame) { handle_frame(frame); }});
     if (watches_names(self_.role))
@@ -241,9 +245,8 @@ class DirectoryClient::Impl {
       if (entry.state == ChannelState::starting && (held == nullptr || !held->config)) entry.config.reset();
       update.channels.push_back(std::move(entry));
     }
+    is_digest_outdated_ = true;
     apply_update(std::move(update));
-    // The registration describes the earlier view.
-    session_->restart();
     return true;
   }
 
@@ -306,6 +309,7 @@ class DirectoryClient::Impl {
   }
 
   void handle_message(DirectoryUpdate update) {
+    if (!is_registered_ && is_digest_outdated_) return session_->restart();
     if (pending_buckets_) add_bucket_changes(view_, *std::exchange(pending_buckets_, std::nullopt), update);
     for (ChannelEntry& channel : update.channels) {
       if (auto config = pending_configs_.extract(channel.id)) channel.config = std::move(config.mapped());
@@ -381,6 +385,8 @@ class DirectoryClient::Impl {
   ViewServer server_{view_, options_.self_id};
   /// The session has delivered the directory.
   bool is_registered_ = false;
+  /// A fetched view has changed what the registration describes.
+  bool is_digest_outdated_ = false;
   Duration start_time_ = runtime_.now().time_since_epoch();
   std::string last_rejection_;
 
