@@ -58,8 +58,14 @@ void Backfill::request_next_chunk(bool is_leader, bool blocks_election) {
   // succeeds.
   if (log_.has_standbys() && holder_ == NodeId::none && !placement_.replicas.empty())
     holder_ = placement_.replicas.front();
+  // A draining holder that serves nothing takes the move for stalled and exits, so several take turns.
+  const bool takes_turns =
+      !is_head && !is_critical && std::ranges::count_if(placement_.retiring, [this](NodeId node) {
+                                    return environment_.is_up(node);
+                                  }) > 1;
   if (const auto last = std::ranges::find(holders, holder_); last != holders.end())
-    std::ranges::rotate(holders, log_.has_standbys() && !has_holder_refused_ ? last : last + 1);
+    std::ranges::rotate(holders,
+                        log_.has_standbys() && !has_holder_refused_ && !takes_turns ? last : last + 1);
   // The coordinator lists former members until two voters hold the history.
   const bool is_needed = is_urgent || log_.has_standbys() || !placement_.retiring.empty();
   const Transfer transfer = is_head     ? Transfer::needed_head
