@@ -3,6 +3,7 @@
 #include <cmath>
 #include <set>
 
+#include "adapters/directory/export_node.h"
 #include "base/core/hash.h"
 
 namespace tracksplit {
@@ -12,15 +13,13 @@ namespace {
 constexpr double min_share_ratio = 0.7;
 constexpr size_t max_direct_subscriber_count = 8;
 
-bool takes_work(const NodeEntry& node) { return !node.client_address.empty() || node.max_export_count == 0; }
-
 }  // namespace
 
 ZoneLayout::ZoneLayout(const std::map<NodeId, NodeEntry>& nodes) {
   std::set<std::string_view> edge_zones;
   for (const auto& [id, node] : nodes) {
     if (is_usable(node)) rings_[node.role][node.zone].push_back(id);
-    if (node.role != Role::edge || node.state == NodeState::lost || node.is_drained || !takes_work(node))
+    if (node.role != Role::edge || node.state == NodeState::lost || node.is_drained || only_exports(node))
       continue;
     ++edge_count_;
     edge_zones.insert(node.zone);
@@ -29,7 +28,7 @@ ZoneLayout::ZoneLayout(const std::map<NodeId, NodeEntry>& nodes) {
 }
 
 bool ZoneLayout::is_usable(const NodeEntry& node) {
-  return node.state == NodeState::up && !node.is_avoided && takes_work(node);
+  return node.state == NodeState::up && !node.is_avoided && !only_exports(node);
 }
 
 const ZoneLayout::Rings& ZoneLayout::get_rings(Role role) const {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "adapters/directory/export_node.h"
 #include "base/core/timing.h"
 #include "roles/coordinator/placement/evacuation.h"
 
@@ -155,11 +156,11 @@ const NodeEntry* NodeRegistry::find_node_by_name(const std::string& name) const 
 std::optional<std::string> NodeRegistry::start_drain(NodeId id, bool is_forced) {
   if (!state_.is_available(id)) return std::nullopt;
   const NodeEntry& node = *state_.get_view().find_node(id);
-  const int min_count = node.role == Role::merger                              ? 2
-                        : node.role == Role::ingest || node.role == Role::edge ? 1
-                                                                               : 0;
+  const bool serves_clients = node.role == Role::ingest || (node.role == Role::edge && !only_exports(node));
+  const int min_count = node.role == Role::merger ? 2 : serves_clients ? 1 : 0;
   const auto remaining_count = std::ranges::count_if(state_.get_view().get_nodes(), [&](const auto& item) {
-    return item.first != id && item.second.role == node.role && state_.is_available(item.first);
+    return item.first != id && item.second.role == node.role && !only_exports(item.second) &&
+           state_.is_available(item.first);
   });
   if (remaining_count < min_count && !is_forced) {
     return fmt::format(

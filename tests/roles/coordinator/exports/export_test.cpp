@@ -182,6 +182,12 @@ TEST_F(ExportTest, EdgeWithoutViewersIsPreferred) {
   start_show("shop", R"({"recording": {}})");
   start_show("pushed", pushed_show);
   EXPECT_EQ(recorder.leases.size(), 2U);
+  // It is no substitute for the last edge that has viewers.
+  for (const TestNode& node : nodes_) {
+    if (node.entry.role != Role::edge || &node == recorder.node) continue;
+    EXPECT_EQ(execute_request({AdminAction::drain_node, node.entry.name}) == AdminOutcome::conflict,
+              &node == edges_.back().node);
+  }
   kill_node(*recorder.node);
 }
 
