@@ -64,6 +64,10 @@ export function renderChannels(channels, page, figures) {
 function listFacts(channel) {
   return [
     ["Viewers", typeof channel.viewer_count === "number" ? formatNumber(channel.viewer_count) : null],
+    ["Over HLS", channel.hls_viewer_count && formatNumber(channel.hls_viewer_count)],
+    ["Players start in", formatQuantity(channel.startup_ms, "ms")],
+    ["Players' delay", formatQuantity(channel.player_delay_ms, "ms")],
+    ["Freezes", formatQuantity(channel.freezes_per_hour, "an hour")],
     ["Delay", formatQuantity(channel.delay_ms, "ms")],
     ["Video", formatQuantity(channel.video_kbps, "kbit/s")],
     ["Audio", formatQuantity(channel.audio_kbps, "kbit/s")],
