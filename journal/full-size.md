@@ -571,6 +571,36 @@ Followers that were only slow then made leaders resign; one channel went through
 
 Its 56 Gbit/s are hardly more than the 51 of 2,000 channels, but the median machine sent 125,000 TCP segments a second instead of 87,000. These machines run out of packets before bytes.
 
+## Fifth run: 53e69d04, with standbys, home zones and idle links
+
+These changes ran together, so the table cannot say what each gains; their own entries have that from the simulator and one machine. The machines were other ones than in the fourth run, with as much steal.
+
+| Scenario | Added delay, ms | Five bare hops | Longest gap; bare delay | Violations | Suspended; ended | Gbit/s between nodes; across zones; to disks |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak_replacement` | 26 / 141 / 440 | 10 / 131 / 483 | 2,223; 2,229 | 52 | 0; 0 | 42; 15; 25 |
+| `peak_zone_loss` | 34 / 394 / 1,597 | 13 / 129 / 283 | 3,601; 655 | 797 | 59; 25 | 48; 24; 33 |
+| `beyond_peak` | 42 / 366 / 1,341 | 19 / 188 / 498 | 3,385; 1,048 | 439 | 0; 0 | 49; 18; 30 |
+
+- **Two payload copies saved little.** A leader sent entries to its standby 114,000 times in the zone run, 0.6 times a channel-second, because it took ordinary commits of 10 to 25 ms for a late follower. The simulator's links had been too even to show that.
+- The return of the zone no longer collapses: the median p99 was 387 ms in its first 5 s and 109 ms from 12 s on, against 60 to 96 before the cut.
+- All 25 ended channels were on two mergers of one machine, beside a busy edge and with 1.6 cores stolen. With the zone away they had two replicas and did not move, although 160 mergers were a fifth busy.
+- Machines with an edge sent 540 Mbit/s on average and up to 1,090, and the others about 250. 33 of the 81 Gbit/s went to viewers.
+- All 6,000 channels were carried. 541 of that run's 601 slowest sampled frames were late between an edge and one of two load machines, which had half of their time stolen.
+- The audit of the replacement run found two synced payloads for all 19,202,269 acknowledged units.
+
+| Hop of a frame, ms | p50 / p90 / p99 | Mean in the slowest 1% | Their worst hop: with a paused machine; otherwise |
+| --- | --- | --- | --- |
+| Load generator | 0.1 / 0.7 / 6.6 | 7.5 | 1; 6 |
+| Publisher to ingest | 2.7 / 5.7 / 20.5 | 28.3 | 0; 23 |
+| Ingest to leader | 1.9 / 4.8 / 13.5 | 8.3 | 0; 10 |
+| Leader to processor | 1.5 / 4.5 / 14.3 | 10.3 | 1; 18 |
+| Video stage, with its work | 159.2 / 165.2 / 167.9 | 160.0 | 0; 3 |
+| Processor to leader | 1.9 / 6.3 / 19.1 | 14.1 | 0; 22 |
+| Waiting for audio, with its work | 0.0 / 0.0 / 0.1 | 0.6 | 0; 0 |
+| Commit: to a follower's disk and back | 8.1 / 17.0 / 43.9 | 21.0 | 0; 39 |
+| Leader to edge, with relays | 1.6 / 5.1 / 16.5 | 15.5 | 0; 28 |
+| Edge to viewer | 1.8 / 6.5 / 64.8 | 165.2 | 5; 281 |
+
 ## What stands in the way
 
 The network of each machine, not its cores. 5.1 Gbit/s of sources become 55 between nodes, and every hop has a p99 of 37 to 134 ms, of which a frame takes eight. The
