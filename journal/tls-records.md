@@ -53,3 +53,18 @@ each segment and waking the receiver, which only fewer messages reduce.
 | 32; 10 KB | 9.4 (8.2 to 13.2) | 8.5 (7.2 to 11.7) |
 
 A wake-up costs about 25 µs on this guest, four times a small message, so few and full links matter more than the interface.
+
+## Cold caches
+
+In a cluster, OpenSSL's EVP layer took 4 to 6% of mergers and ingests, because it looks up the nonce's length and the tag by name for each record, in code that is no longer cached.
+The record layer now calls the provider's functions directly. In `tls_roofline`, whose caches are warm, five alternating runs on a busy Intel Xeon guest:
+
+| Message | Through EVP, µs | Directly |
+| --- | --- | --- |
+| 200 bytes | 0.35 to 0.85, median 0.52 | 0.27 to 0.49, median 0.31 |
+| 10 KB | 1.97 to 2.94 | 1.80 to 2.71 |
+
+In one profile of an edge after it, `libcrypto` had 0.4%.
+
+**Prefetching payloads gains nothing.** AES-GCM takes 0.7 µs for a cached frame of 10 KB, and 1.5 to 1.8 µs for one that it reads from or writes to memory. Prefetching every line first gave
+1.5 to 1.7 µs, and huge pages 1.4 to 1.7. One core's memory bandwidth is the limit. The copies that remain are the kernel's, and the one into the log's batch, which is 2.3% of a merger.

@@ -211,7 +211,7 @@ void InputStream::acknowledge_units(LogIndex commit_index, const std::function<b
   timeline_.record_commit(commit_index);
   cues_.send_committed(publisher_ ? &publisher_->route : nullptr, commit_index);
   payloads_.record_commit(commit_index);
-  if (!publisher_ || !publisher_->progress.has_uncommitted()) return;
+  if (!publisher_ || !publisher_->progress.is_next_committed(commit_index)) return;
   InputProgress common{.stream = publisher_->route.stream,
                        .end_cause = end_cause_,
                        .replay_duration = compute_replay_duration(log_.state)};

@@ -41,14 +41,11 @@ void ProgressReporter::send_committed(Link& link, const InputProgress& common, L
                                       const std::function<bool()>& is_delivery_lagging) {
   // Most acknowledgements then need no extension.
   constexpr Duration release_report_step = 100ms;
-  const auto is_next_committed = [&] {
-    return has_uncommitted() && uncommitted_.front().index <= commit_index;
-  };
-  while (is_next_committed()) {
+  while (is_next_committed(commit_index)) {
     QueuedProgress queued = std::move(uncommitted_.front());
     uncommitted_.pop_front();
     // The next progress supersedes this one, apart from its rejections.
-    if (is_next_committed() && queued.progress.rejected.empty()) continue;
+    if (is_next_committed(commit_index) && queued.progress.rejected.empty()) continue;
     InputProgress message = common;
     message.progress = std::move(queued.progress);
     if (!message.progress.is_ended) message.end_cause.reset();

@@ -22,6 +22,9 @@ class ProgressReporter {
   void send_committed(Link& link, const InputProgress& common, LogIndex commit_index,
                       const std::function<bool()>& is_delivery_lagging);
   bool has_uncommitted() const { return !uncommitted_.empty(); }
+  bool is_next_committed(LogIndex commit_index) const {
+    return has_uncommitted() && uncommitted_.front().index <= commit_index;
+  }
   void prefetch_back() const { uncommitted_.prefetch_back(); }
 
  private:
