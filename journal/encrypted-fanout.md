@@ -52,3 +52,20 @@ serve fewer viewers, which is worse than 35 ms more delay, so the default first 
 
 So 70 ms costs 12% of the capacity and still exceeds the goal, and it is now the default. A profile with 105 ms has 57% in the kernel, 14% in the cipher, 16% in the rest of
 OpenSSL and 6% in copies. `browser_fanout` has 32 write threads for 9,600 viewers and a p99 limit of 40 ms, so it makes one write per frame, whose roofline is 2,650.
+
+## 2,500 browsers on one core, at a p99 of 60 ms
+
+`browsers_on_one_core` needs two frames per write: with one the core is full, and with three the first frame waits for 67 ms. The controller tried one frame per write at any utilization, and after that had
+failed it held three for up to 16 s. It now probes only if the additional writes would fit, and a failed probe undoes only its own step.
+
+| Edge's core | Controller | Peak viewers | Added p99, ms |
+| --- | --- | --- | --- |
+| Intel Xeon, shared with builds; one run | New | 2,540, all of them, on 0.68 cores | 48 |
+| AMD EPYC, idle; alternately, cut to 26 s | Old | 2,329; 2,260; 2,042 | 107; 63; 94 |
+| | New | 2,340; 1,936; 2,167 | 65; 124; 62 |
+| | Always two frames, in an earlier series | 2,177 | 58 |
+
+**So the goal is met on one processor and missed on the other,** where a viewer costs about 50% more and the edge refuses the rest. The controller's own gain is within the noise. In three of those six runs, 1 to 16 violations occurred, whose kind was not
+recorded. With 4,000 browsers on the Xeon, all violations were viewers that waited over 2 s to join the full edge, under either controller.
+
+On the Xeon, `send` is 67% of the edge and the cipher 17%. A sixth of `send` is the kernel clearing the pages that it is about to fill. `edge_loss_tls` was not run again.
