@@ -140,3 +140,32 @@ No buffer within the target hides a cold video failover, whose [gap](video-failo
 `delay: 'smooth'` is the former one. The player cannot choose by itself, because edges do not know which channels have a duplicate.
 
 Audio holds each bundle for three packets, or 64 ms: one for AAC's overlap, one that FFmpeg's encoder keeps, and one for the noise suppressor's window. That was not changed.
+
+The first of these is inherent. The second needs another encoder, and the third a causal filter, which would change the sound's phase against raw packets at a splice. Each would save 21 ms.
+
+## Freezes of 333 ms
+
+Many freezes lasted 333 ms, whatever the fault. Pauses of the ingest for 80 to 250 ms showed why: in most of them, Chromium fired `waiting` before the player's rate of 0 took effect, and then
+needed 0.3 s to resume. The player now holds with 120 instead of 100 ms left. The buffer stays 180 ms, unless the jitter exceeds 58 ms. Fourteen alternating pauses of 150 to 215 ms each, at 360p and a load average of 60 to 70:
+
+| Held with | Stalls of the element | Freeze, ms: median; range |
+| --- | --- | --- |
+| 100 ms left | 7 | 233; 33 to 366 |
+| 120 ms left | 1 | 123; 49 to 316 |
+
+The buffer also follows the failover time: after two gaps of 150 to 500 ms within ten minutes, it covers all but 100 ms of the second-longest. Only a unit test covers that.
+Sizing it by the first one would cost every viewer ten minutes of delay for a fault that rarely repeats.
+
+Three runs of `measure_player.py` in Chromium followed. The cluster, the encoder and the browser shared four cores with other work, at load averages of 51 to 152 on 32 cores, without steal.
+The delay was 386, 302 and 340 ms.
+
+| Freeze, ms | Pause | Kill |
+| --- | --- | --- |
+| Edge | 100, 133, 167 | 200, 50, 100 |
+| Merger | 433, 100, 50 | 200, 33, 50 |
+| Audio processor | 167, 33, 39 | 150, 200, 267 |
+| Video processor | 333, 533, 450 | 483, 267, 483 |
+| The same with a duplicate, in three further runs | 650, 326, 120 | 233, 176, 300 |
+| Coordinator, which no frame passes | 133, 50, 100 | 233, 217, 233 |
+
+The last row is the machine's noise, so **these runs neither confirm nor refute 150 ms**, except that a cold video failover misses it. They need repeating on an idle machine.

@@ -34,3 +34,9 @@ One current cue for all kinds was the first design. An encoder's ad marker would
 
 `PROGRAM-DATE-TIME` must be equal on all edges and linear in media time, because players align renditions by it. Each segment's arrival stamp would jitter, so the log anchors the
 offset at the first unit, and again only where the timeline steps by over 2 s. The first unit waits for admission, so dates are late by that wait. They are therefore not used to measure a viewer's delay.
+
+## What the checks found
+
+One of the first 140 simulated seeds had a viewer that joined during a takeover and got no current cue: the edge copied the replaced cache without that state. 700 seeds passed after the fix.
+
+With real processes, `cue_faults` confirmed 1,329 cues and compared 5,316 deliveries without a violation. In Chromium, 1,000 cues fired once each on both transports while mergers and edges were killed and paused. Each ran once.
