@@ -28,11 +28,13 @@ void NetworkMeter::handle_echo(ManagedLink& link, const Echo& echo) {
   if (!echo.is_reply) return link.send(Echo{.is_reply = true, .send_time = echo.send_time});
   if (!link.congestion_probes.empty() && link.congestion_probes.front().first == Instant(echo.send_time)) {
     congestion_.add_reply(link.congestion_probes.front().second, runtime_.get_observed_time());
-    link.min_round_trip_time = std::min(link.min_round_trip_time, runtime_.now() - Instant(echo.send_time));
     return link.congestion_probes.pop_front();
   }
-  const Duration increase = std::exchange(link.probe_time, std::nullopt) ? 0us : min_round_trip_increase;
+  const bool is_periodic = !std::exchange(link.probe_time, std::nullopt);
   const Duration sample = runtime_.now() - std::clamp(Instant(echo.send_time), Instant(), runtime_.now());
+  // The jitter of a long route must not count as a queue, so its baseline rises faster.
+  const Duration increase =
+      is_periodic ? std::max(std::min(link.min_round_trip_time, sample) / 50, min_round_trip_increase) : 0us;
   link.min_round_trip_time = std::min(sample - increase, link.min_round_trip_time) + increase;
   extend_probing(sample - link.min_round_trip_time);
   // Queueing only adds to a sample, so the estimate falls at once and rises gradually.
@@ -85,7 +87,8 @@ void NetworkMeter::measure_congestion(std::span<ManagedLink* const> links) {
   // Links that opened together often share a zone or a role, and then fail together.
   ManagedLink& link =
       *targets[combine_keys(to_integer(self_), congestion_.get_probe_count()) % targets.size()];
-  link.congestion_probes.emplace_back(now, congestion_.add_probe(observed_time + link.min_round_trip_time));
+  link.congestion_probes.emplace_back(
+      now, congestion_.add_probe(observed_time + link.min_round_trip_time * 9 / 8));
   link.send(Echo{.send_time = now.time_since_epoch()});
 }
 

@@ -109,9 +109,11 @@ void EdgeLoad::sample_cpu_time() {
   resumed_count_ = 0;
   const Duration write_interval = write_groups_.get_write_interval();
   const double previous_demand = std::exchange(demand_, 0);
+  total_mbit_s_ = 0;
   for (auto& [name, audience] : audiences_) {
     update_rate(audience);
     demand_ += estimate_demand(audience, write_interval);
+    total_mbit_s_ += static_cast<double>(audience.viewer_count) * audience.rate.bytes_per_second * 8 / 1e6;
   }
   if (!options_.read_cpu_times) return;
   const Duration elapsed = runtime_.now() - std::exchange(sample_time_, runtime_.now());

@@ -25,6 +25,8 @@ class EdgeLoad {
 
   size_t get_viewer_count() const { return viewer_count_; }
   Audience get_audience(const std::string& channel_name) const;
+  /// What all viewers get together, as of the last sample.
+  double get_total_mbit_s() const { return total_mbit_s_; }
   /// Returns EdgeCapacity::predict_load for the present viewers, and for one more of `incarnation` if it is
   /// set.
   double predict_load(std::optional<ChannelId> incarnation = std::nullopt) const;
@@ -58,6 +60,7 @@ class EdgeLoad {
   Instant sample_time_;
   CpuTimes cpu_times_;
   double demand_ = 0;
+  double total_mbit_s_ = 0;
   /// Since the last sample.
   size_t resumed_count_ = 0;
 

@@ -17,6 +17,8 @@ constexpr Duration max_retry_delay = 3s;
 constexpr Duration retry_spacing = 4ms;
 /// All edges together send about this many viewers per window to a channel's first edge.
 constexpr size_t max_gathered_count = 400;
+/// Of spread_mbit_s, for each channel of an edge whose other channels send as much.
+constexpr double min_spread_share = 0.3;
 constexpr Duration gathering_window = 1s;
 /// Above every bundle index, and low enough that no range from a cursor overflows.
 constexpr BundleIndex max_cursor_index = BundleIndex{1} << 48U;
@@ -116,8 +118,12 @@ const NodeEntry* ViewerAdmission::find_steering_target(const WatchRequest& reque
   }
   const Audience audience = load_.get_audience(request.channel);
   const double mbit_s = static_cast<double>(audience.viewer_count) * audience.rate.bytes_per_second * 8 / 1e6;
+  // Several large channels may have the same entry edge.
+  const double max_mbit_s =
+      options_.spread_mbit_s *
+      (load_.get_total_mbit_s() - mbit_s > options_.spread_mbit_s * min_spread_share ? min_spread_share : 1);
   const bool has_large_audience = audience.viewer_count >= options_.spread_viewer_count ||
-                                  (!is_first_request(request) && mbit_s >= options_.spread_mbit_s);
+                                  (!is_first_request(request) && mbit_s >= max_mbit_s);
   const bool is_busy = is_full || is_loop_busy(runtime_.get_utilization());
   return has_large_audience || is_busy ? topology_.choose_child(request.channel) : nullptr;
 }

@@ -11,6 +11,8 @@ constexpr int64_t min_outage_replica_count = 24;
 /// Nothing is copied for this long after an outage begins or ends, while leaders fail over or replicas catch
 /// up.
 constexpr Duration hold_time = 5s;
+/// Until then, the failovers themselves may overload a merger.
+constexpr Duration failover_time = 2s;
 /// A whole zone is cut off more often than destroyed. Its repair adds half to the traffic of the other two,
 /// leaves two replicas in one zone, and is undone after the return.
 constexpr Duration zone_hold_time = 30s;
@@ -46,6 +48,7 @@ void MoveBudget::update(float late_share, bool is_link_state_known, const Channe
     if (!failure_start_time_) failure_start_time_ = now;
     if (!was_in_outage) {
       hold_end_time_ = now + hold_time;
+      relief_time_ = now + failover_time;
       state_.record_event("many mergers are silent or lagging, so repairs are limited and rebalancing waits");
     }
     if (is_zone_silent())

@@ -21,6 +21,8 @@ class MoveBudget {
   bool is_in_outage() const { return state_.now() < outage_end_time_; }
   /// For a move away from a merger that is silent, lagging, overloaded or stuttering.
   bool allows_repair() const { return !is_in_outage() || (state_.now() >= hold_end_time_ && tokens_ > 0); }
+  /// For the channels of an overloaded merger, which would otherwise be suspended while a zone is awaited.
+  bool allows_relief() const { return !is_in_outage() || (state_.now() >= relief_time_ && tokens_ > 0); }
   bool allows_rebalancing() const {
     return !is_in_outage() && !are_channels_late_ && !state_.network.was_busy() && tokens_ > 0;
   }
@@ -44,6 +46,7 @@ class MoveBudget {
   /// Empty unless many mergers are failing now.
   std::optional<Instant> failure_start_time_;
   Instant hold_end_time_;
+  Instant relief_time_;
   Instant outage_end_time_;
 };
 

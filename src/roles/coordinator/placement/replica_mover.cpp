@@ -195,7 +195,7 @@ void ReplicaMover::evacuate_leader(const ChannelEntry& channel, MoveCounts& move
   const NodeId preferred = channel.replicas.front();
   // An evacuating leader must also stop waiting for a successor that has failed.
   const NodeId source = is_running(preferred) ? preferred : state_.get_status(channel.id).leader;
-  if (!is_evacuating(source) || !(is_leaving_for_good(source) || budget_.allows_repair())) return;
+  if (!is_evacuating(source) || !(is_leaving_for_good(source) || budget_.allows_relief())) return;
   const NodeId successor = find_least_leading_follower(channel);
   if (successor == NodeId::none) return;
   // In a stall of all disks, the merger that reports last is still eligible. Its handovers would take effect
@@ -255,8 +255,13 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
     return;
 
   const bool is_limited = budget_.is_in_outage() && !is_leaving_for_good(leaving);
-  if (is_limited &&
-      (!budget_.allows_repair() || (is_running(status.leader) && state_.had_busy_network(status.leader))))
+  // With one replica away, the channel can leave an overloaded merger only through a new one.
+  const bool needs_relief = std::ranges::any_of(channel.replicas, [this](NodeId merger) {
+    return is_running(merger) && (state_.get_status(merger).load.has_cutoff ||
+                                  (is_evacuating(merger) && state_.is_overloaded(merger)));
+  });
+  const bool has_busy_leader = is_running(status.leader) && state_.had_busy_network(status.leader);
+  if (is_limited && !(needs_relief ? budget_.allows_relief() : budget_.allows_repair() && !has_busy_leader))
     return;
   const NodeId target = choose_replacement(state_, channel, leaving, incoming_counts_);
   if (is_limited &&

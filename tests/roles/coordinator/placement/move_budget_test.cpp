@@ -72,6 +72,14 @@ TEST_F(MoveBudgetTest, ReturningZoneGetsItsLeadershipsGradually) {
   for (int second = 0; second < 20; ++second) EXPECT_LE(count_moves("leader_move_count", 1s), 36);
 }
 
+TEST_F(MoveBudgetTest, OnlyTheChannelsOfAnOverloadedMergerGetReplicasWhileAZoneIsAwaited) {
+  const auto replica_count = static_cast<int>(count_replicas(*mergers_[0]));
+  kill_zone();
+  EXPECT_EQ(count_moves("replica_move_count", 6s), 0);
+  mergers_[0]->load.has_cutoff = true;
+  EXPECT_THAT(count_moves("replica_move_count", 8s), AllOf(Gt(replica_count / 2), Le(2 * replica_count)));
+}
+
 TEST_F(MoveBudgetTest, MostOfAZoneIsRepairedAfterAShortHold) {
   for (const size_t index : {1, 4, 7, 10, 13, 16}) kill_node(*mergers_[index]);
   EXPECT_EQ(count_moves("replica_move_count", 4s), 0);
