@@ -71,7 +71,7 @@ The rules mostly miss one check, the order of priorities. The likely cause, not 
 
 ## What stands in the way
 
-**The burst at the cut.** `zone_loss_small_links` still fails. Its links are three quarters full and not half, because each of up to six edges reads from the leader, and they are 86% full after the cut. One real run each, on a loaded host:
+**The burst at the cut,** before the second round below. `zone_loss_small_links` failed. Its links are three quarters full and not half, because each of up to six edges reads from the leader, and they are 86% full after the cut. One real run each, on a loaded host:
 
 | Links, Mbit/s | Added p99, ms | Violations | Suspended | Longest gap, ms |
 | --- | --- | --- | --- | --- |
@@ -82,4 +82,24 @@ The rules mostly miss one check, the order of priorities. The likely cause, not 
 `zone_loss_repeated` has no violation in six seeds, but two have gaps of 1.3 and 1.4 s, against its limit of 1 s. In the one that was traced, the new leader was elected after 0.4 s. The viewer's new edge then subscribed from the last
 keyframe, although the viewer needed only later frames, and again at its cursor. Those replays of all moved channels queue on one link. An edge that subscribes once, at the cursor, is the next step.
 
-A stage's own burst still starts a hedge, and admission does not count the memory of playout delays.
+## The second round
+
+It follows [locality](zones.md#a-home-zone-and-rings) and two payload copies. Simulated, and one seed unless noted.
+
+| Change | Evidence |
+| --- | --- |
+| Steering with six edges, and a new edge subscribes at the cursor | `zone_loss_small_links` with three copies: 240 violations and a gap of 2,472 ms before, none and 652 ms after. With two copies, two versions had 1,058 and 793 ms |
+| A failed first follower becomes the standby, and copies to standbys are paced | On 600 nodes, together with all other changes of that version: 797 violations instead of 3,798, and no collapse at the return |
+| A leader that hands over on a full link waits 1 s before it campaigns | `zone_loss_repeated` with noise, 6 seeds: 2 with stalls and a gap of 3,347 ms before; none after, and one gap of 1,075 ms |
+| The channels of an overloaded merger get replicas during the wait for a zone | On 600 nodes, 25 channels had ended on one machine while most mergers were idle. Unit test only |
+| An edge with other traffic passes viewers on at 75 Mbit/s per channel instead of 250 | On 600 nodes the busiest edge's machine sent twice the mean of such machines. Not measured |
+| Replicas stay through a disk stall of about 1 s | On 600 nodes, 41 such stalls had caused 660 membership changes. Unit test only |
+
+- **The election loop was a failed handover.** `TakeLeadership` queued behind the entries, the former leader won again after 200 ms, and each round cost a gap and a resend.
+- **`beyond_peak` was never refused,** probably because each link's baseline round trip rose by 0.5 ms a second, as fast as the ramp raised the real one. It now rises by 2% or 0.1 ms every 2 s. A first version also
+  let every probe lower it, and then took the jitter of long links for a queue.
+- **Standbys that reserved no bandwidth** overloaded slow disks, because all standbys get entries when all disks are slow. They count in full against a disk, and half against `--max-kbps`.
+- **A pause suspended channels** because its delay already exceeded the threshold, so the first lost 100 ms of the catch-up sufficed. That delay is now subtracted for 2 to 4 s.
+- **A stage's own burst** no longer starts a hedge if the same processor has answered later units of another track on time. A merger with one track there still hedges. The gain is not measured.
+
+What remains at the cut are gaps of about 1 s. They were not traced further; history for the new second copies takes a fifth of the links meanwhile.
