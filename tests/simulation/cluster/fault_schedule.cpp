@@ -6,6 +6,7 @@ namespace {
 constexpr size_t max_node_count_per_role = 7;
 constexpr size_t max_disk_copy_count = 4;
 constexpr Duration disk_copy_interval = 700ms;
+constexpr Duration max_restore_interval = 8s;
 /// As an operator would, the schedule kills a node whose drain takes longer.
 constexpr Duration drain_timeout = 3s;
 
@@ -33,6 +34,7 @@ void FaultSchedule::start() {
   is_running_ = true;
   schedule_next_fault();
   if (std::ranges::count(options_.kinds, FaultKind::rollback) > 0) save_disk_copy();
+  if (std::ranges::count(options_.kinds, FaultKind::metadata_restore) > 0) save_metadata_backup();
 }
 
 void FaultSchedule::schedule_next_fault() {
@@ -58,6 +60,8 @@ void FaultSchedule::inject_fault(Role role) {
       return inject_majority_partition();
     case FaultKind::cluster_power_loss:
       return inject_cluster_power_loss();
+    case FaultKind::metadata_restore:
+      return inject_metadata_restore();
     case FaultKind::client_fault:
       return inject_client_fault();
     case FaultKind::publisher_restart:
@@ -301,6 +305,26 @@ void FaultSchedule::drain_node(SimulatedNode& node) {
     node.process->service->start_drain(
         [this, exit_once] { simulation_.schedule({}, [exit_once] { exit_once(true); }); });
   });
+}
+
+void FaultSchedule::inject_metadata_restore() {
+  const std::vector<SimulatedNode*> coordinators = cluster_.list_nodes(Role::coordinator);
+  const auto is_busy = [this](const SimulatedNode* node) {
+    return busy_hosts_.contains(node->host.get_name());
+  };
+  if (simulation_.get_time() < next_restore_time_ || std::ranges::any_of(coordinators, is_busy)) return;
+  next_restore_time_ = simulation_.get_time() + random_.draw_duration(0us, max_restore_interval);
+  const size_t index = random_.draw_boolean(0.3) ? 0 : random_.draw_index(metadata_backups_.size());
+  spdlog::info("fault metadata_restore: backup_index={}", index);
+  for (SimulatedNode* node : coordinators) inject_node_fault(FaultKind::power_loss, *node);
+  cluster_.get_metadata().leader = metadata_backups_[index].leader;
+  cluster_.get_metadata().entries = metadata_backups_[index].entries;
+}
+
+void FaultSchedule::save_metadata_backup() {
+  if (!is_running_) return;
+  metadata_backups_.push_back(cluster_.get_metadata());
+  simulation_.schedule(disk_copy_interval, [this] { save_metadata_backup(); });
 }
 
 void FaultSchedule::save_disk_copy() {

@@ -30,6 +30,8 @@ enum class FaultKind : uint8_t {
   metadata_outage,
   client_fault,
   publisher_restart,
+  /// All coordinators lose power, and return with an earlier or an empty store.
+  metadata_restore,
 };
 
 struct FaultOptions {
@@ -86,6 +88,8 @@ class FaultSchedule {
   void block_links(const char* name, SimulatedRuntime& host, const std::vector<SimulatedRuntime*>& peers);
   void drain_node(SimulatedNode& node);
   void save_disk_copy();
+  void inject_metadata_restore();
+  void save_metadata_backup();
 
   Simulation& simulation_;
   SimulatedCluster& cluster_;
@@ -103,6 +107,9 @@ class FaultSchedule {
   SimulatedNode& unreliable_merger_;
   /// Earlier states of the unreliable merger's data directory.
   std::deque<SimulatedData> disk_copies_;
+  /// The first is an empty store.
+  std::vector<MemoryStoreState> metadata_backups_ = std::vector<MemoryStoreState>(1);
+  Duration next_restore_time_{};
 };
 
 }  // namespace tracksplit

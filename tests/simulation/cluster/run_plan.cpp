@@ -350,6 +350,14 @@ RunPlan create_cue_plan(uint64_t seed) {
   return plan;
 }
 
+RunPlan create_restore_plan(uint64_t seed) {
+  RunPlan plan = create_run_plan(seed, FaultProfile::mixed);
+  plan.faults.kinds.insert(plan.faults.kinds.end(), 2, FaultKind::metadata_restore);
+  // A restore takes over 2 s, and further faults must meet the restored store.
+  plan.fault_end_time += 6s;
+  return plan;
+}
+
 RunPlan create_triple_failure_plan(uint64_t seed) {
   RunPlan plan = create_run_plan(seed, FaultProfile::double_failures);
   plan.faults.failed_replica_count = 3;
@@ -362,6 +370,7 @@ RunPlan create_run_plan(uint64_t seed, std::optional<FaultProfile> profile) {
   if (profile == FaultProfile::sentences) return create_sentence_plan(seed);
   if (profile == FaultProfile::playout_delays) return create_playout_delay_plan(seed);
   if (profile == FaultProfile::congested_takeovers) return create_congested_takeover_plan(seed);
+  if (profile == FaultProfile::restores) return create_restore_plan(seed);
   if (profile == FaultProfile::cues) return create_cue_plan(seed);
   if (profile == FaultProfile::triple_failures) return create_triple_failure_plan(seed);
   Random random(~seed);

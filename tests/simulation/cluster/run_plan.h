@@ -38,14 +38,16 @@ enum class FaultProfile : uint8_t {
   congested_takeovers,
   /// A run of another profile whose channels get cues.
   cues,
+  /// A run of `mixed` in which all coordinators also return with an outdated or empty store.
+  restores,
 };
 
 /// Indexed by FaultProfile.
-inline constexpr std::array<std::string_view, 14> fault_profile_names{
+inline constexpr std::array<std::string_view, 15> fault_profile_names{
     "processors",           "mergers",   "mixed",           "disk_losses",
     "wipes_and_rollbacks",  "churn",     "double_failures", "shortages",
     "shortages_and_faults", "sentences", "playout_delays",  "triple_failures",
-    "congested_takeovers",  "cues"};
+    "congested_takeovers",  "cues",      "restores"};
 
 /// Everything about a run that its seed decides in advance.
 struct RunPlan {

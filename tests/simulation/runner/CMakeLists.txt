@@ -16,6 +16,7 @@ add_test(NAME simulation.reconnect_without_quorum_seed COMMAND simulate --profil
 add_test(NAME simulation.sentence_seeds COMMAND simulate --profile sentences --seed-count 16)
 add_test(NAME simulation.playout_delay_seeds COMMAND simulate --profile playout_delays --seed-count 12)
 add_test(NAME simulation.cue_seeds COMMAND simulate --profile cues --seed-count 24)
+add_test(NAME simulation.restore_seeds COMMAND simulate --profile restores --seed-count 24)
 add_test(NAME simulation.triple_failure_seeds COMMAND simulate --profile triple_failures --seed-count 24)
 # Unlike the real runs of these scenarios, they do not depend on what the machine does with a CPU quota.
 foreach(name starved_ingests starved_mergers)
@@ -27,4 +28,5 @@ endforeach()
 set_tests_properties(simulation.seeds simulation.extended_seeds simulation.early_release_seeds simulation.churn_seeds
                      simulation.double_failure_seeds simulation.shortage_fault_seeds simulation.sentence_seeds
                      simulation.playout_delay_seeds simulation.triple_failure_seeds simulation.cue_seeds
+                     simulation.restore_seeds
                      PROPERTIES TIMEOUT 1800 PROCESSORS 2 COST 100)

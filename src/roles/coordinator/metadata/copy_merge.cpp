@@ -121,6 +121,7 @@ void CopyMerge::complete_merge() {
   for (const AccessBlock& block : state_.get_view().get_blocks()) {
     if (block.kind == BlockKind::channel) stop_incarnations(state_, block.name);
   }
+  if (adopted_record_count_ == 0 && adopted_channels_.empty() && obsolete_ids.empty()) return;
   state_.record_event(fmt::format(
       "the metadata store was behind the mergers; restored record_count={} and channel_count={}, and dropped "
       "obsolete_channel_count={}",

@@ -25,7 +25,7 @@ class CopyMerge {
   /// `commit` is that of the merger's inventory. Throws ProtocolError if a copy is malformed.
   Result merge_report(NodeId merger, CommitId commit, CopyReport report);
   /// Call it once the running mergers have reported. It forgets the entries of channels that have ended or
-  /// moved since the store's backup, applies the merged stops, and records an event.
+  /// moved since the store's backup, applies the merged stops, and announces any change.
   void complete_merge();
 
   /// `merger` has registered, and is not subscribed yet.

@@ -6,6 +6,8 @@
 #include "known_issues/expected_failure.h"
 #include "protocol/peer/copy_messages.h"
 #include "roles/coordinator/control_plane_fixture.h"
+#include "roles/coordinator/metadata/stored_directory.h"
+#include "roles/coordinator/metadata/stored_value.h"
 
 namespace tracksplit {
 namespace {
@@ -216,6 +218,71 @@ TEST_F(RestoreTest, BackupAtAFullRestartIsRepairedFromTheMergersDisks) {
   EXPECT_TRUE(get_view().is_blocked(BlockKind::channel, "channel-1"));
   EXPECT_FALSE(is_revoked("allowed-later"));
   EXPECT_GT(start_channel("news"), rehearsal);
+}
+
+TEST_F(RestoreTest, ChannelThatHasExpiredSinceTheBackupDoesNotReturn) {
+  const ChannelId id = get_id("channel-0");
+  TestNode& stale_holder = get_node(get_entry(id).replicas.back());
+  const MemoryStoreState backup = store_state_;
+  kill_node(stale_holder);
+  edit_report_ = [id](ChannelReport& report) { report.is_ended = report.channel == id; };
+  refresh_reports();
+  simulation_.run_for(policy_.retention + 2s);
+  ASSERT_TRUE(get_view().is_incarnation_removed("channel-0", id));
+  // Unlike a real merger, the fixture's would lead a channel whose log it lacks.
+  edit_report_ = [id](ChannelReport& report) {
+    report.channel = report.channel == id ? ChannelId::none : report.channel;
+  };
+  replace_store(backup);
+  heal_partitions();
+  EXPECT_EQ(get_view().find_channel(id), nullptr);
+  start_node(stale_holder);
+  heal_partitions();
+  EXPECT_EQ(get_view().find_channel(id), nullptr);
+  EXPECT_EQ(get_view().get_channels().size(), 3);
+  // A later holder could still return with it.
+  EXPECT_FALSE(get_view().is_incarnation_removed("channel-0", id));
+  simulation_.run_for(policy_.lost_timeout);
+  EXPECT_TRUE(get_view().is_incarnation_removed("channel-0", id));
+}
+
+TEST_F(RestoreTest, MergerThatWasDownIsToldOfARemovalAfterAFailover) {
+  const ChannelId id = get_id("channel-0");
+  TestNode& holder = get_node(get_entry(id).replicas.back());
+  kill_node(holder);
+  edit_report_ = [id](ChannelReport& report) { report.is_ended = report.channel == id; };
+  refresh_reports();
+  simulation_.run_for(policy_.retention + 2s);
+  restart_coordinators();
+  start_node(holder);
+  simulation_.run_for(100ms);
+  EXPECT_TRUE(holder.directory->is_channel_removed(id));
+  EXPECT_EQ(get_status()["counters"]["restore_count"], 0);
+}
+
+TEST_F(RestoreTest, BlocksAndSettingsOfEarlierFormatsBecomeRecords) {
+  ChannelEntry expired = get_entry(get_id("channel-0"));
+  expired.id = ChannelId{7};
+  expired.name = "idle";
+  expired.state = ChannelState::ended;
+  expired.is_expired = expired.is_log_lost = true;
+  expired.revision = 0;
+  expired.config->operator_settings.playout_delay = 1s;
+  const StoreWrite entry = encode_store_writes({.channels = {expired}}).back();
+  store_state_.entries[entry.key] = entry.value;
+  for (int index = 0; index < 300; ++index) {
+    const AccessBlock block{BlockKind::credential, std::to_string(index)};
+    store_state_.entries["block/1/" + block.name] = encode_value(block);
+  }
+  store_state_.entries["block/6/branch"] = encode_value(AccessBlock{static_cast<BlockKind>(6), "branch"});
+  restart_coordinators();
+  EXPECT_FALSE(store_state_.entries.contains(entry.key));
+  EXPECT_FALSE(store_state_.entries.lower_bound("block/")->first.starts_with("block/"));
+  replace_store({});
+  heal_partitions();
+  EXPECT_EQ(get_view().get_blocks().size(), 301);
+  EXPECT_TRUE(is_revoked("299"));
+  EXPECT_EQ(get_entry(start_channel("idle")).config.value().request.playout_delay, 1s);
 }
 
 TEST_F(RestoreTest, MergersThatReturnLaterSupplyTheirConfigs) {

@@ -46,6 +46,15 @@ class PipelineCatalogTest : public ShowTest {
   int check_count_ = 0;
 };
 
+TEST_F(PipelineCatalogTest, StoredPipelineOutlastsTheLossOfTheStore) {
+  ASSERT_EQ(put_pipeline("aaa", make_pipeline_text("aaa", "logo")).outcome, AdminOutcome::ok);
+  store_state_ = {};
+  restart_coordinators();
+  ChannelRequest request = make_media_request("news");
+  request.pipeline = "aaa";
+  EXPECT_EQ(get_entry(start_broadcast(request)).config.value().tracks[video_track].stage.kind, "logo");
+}
+
 TEST_F(PipelineCatalogTest, StoredPipelineServesLaterBroadcastsAndNeverBecomesTheDefault) {
   ASSERT_EQ(put_pipeline("aaa", make_pipeline_text("aaa", "logo")).body["is_default"], false);
   put_show("shop", R"({"pipeline": "aaa"})");
