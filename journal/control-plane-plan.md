@@ -11,21 +11,7 @@ Shows, stored pipelines and the constant cost of admission are built. None of th
 | Nodes per raised reservation, and per refusal for lack of mergers | `raise_reservation`, `StartBatch::choose_replicas` |
 | Shows per failover: the new coordinator reads all records before it serves | `LeaderElection::load_contents` |
 
-The order matters. The restore mode needs whole signed views on mergers, so it must go **before** mergers get only their own channels.
-
-## A. Intent on the mergers, and no restore mode
-
-1. **Copies.** New `protocol/peer/intent_messages.h`: `IntentUpdate{records}` in both directions, and `IntentDigest{per bucket: count, exclusive or of the signatures}` with 256 buckets by the key's hash.
-   A merger keeps its records in an append-only file (`adapters/directory/intent_cache`), without checking them. A show or a pipeline goes to three mergers in different zones, by rendezvous hashing; every other kind goes to all.
-   At each registration the merger sends its digest, both sides exchange the buckets that differ, and the coordinator calls `IntentStore::merge_record`. A confirmation waits for etcd only.
-   Store the timestamp of the newest dropped tombstone, and ignore older copies of unknown keys. Re-sign all records when `admin.key` changes.
-2. **Move the facts.** Keys `stop/NAME`, `revoke/ID`, `lost/NODE`, and `settings/NAME` for `channel create`. `access_control.cpp` writes records, and derives the directory's blocks from them. The first new coordinator converts
-   `block/*` and the expired entries, at timestamp 1. Delete `is_expired`, `operator_settings.h`, `keeps_operator_settings` and `hidden_channels_`.
-3. **The log owns its broadcast.** A merger stores each replica's entry and configuration beside its log, and sends `ReportReplicas{entries}` after it registers. The coordinator adopts an unknown id, and of two entries the higher
-   (generation, placement version). A merger deletes a log only for an entry that excludes it with a higher version, a tombstone, or its retention; `is_channel_removed` must no longer infer a removal from `next_channel_id`.
-   Ids become `max(last + 1, Unix microseconds)`, and the cluster id comes from the credentials or the configuration.
-4. **Delete** `directory_recovery`, `view_merge`, `unverified_edits`, `missing_configs`, `view_history`, `view_signer`, `config_sources`, `VerificationRecord`, the four internal `BlockKind`s, `skip_channel_ids`, and `check_version` with
-   its 12 members of `ActiveCoordinator`. A view's version becomes (leader revision, counter), and a node takes any snapshot from the active coordinator. Each case of `restore_test.cpp` must still hold, and its five known issues must pass.
+Part A, the removal of the restore mode, is [done](metadata-copies.md).
 
 ## B. Subscriptions
 

@@ -19,4 +19,4 @@ A processor now starts the changed stage once. Equal parameters pass without a s
 
 **A bug that a test found in the design:** a failover between the live change and its record left `blur` off while the show said `all`, because both still had the same version. Hence the unsettled mark.
 
-[The manual](../docs/integrating/shows.md#times) has the times. `IntentStore::merge_record` has no caller yet: [the plan](control-plane-plan.md) gives mergers the copies that it is for.
+[The manual](../docs/integrating/shows.md#times) has the times. Mergers [keep copies](metadata-copies.md) of the records.
