@@ -191,8 +191,10 @@ std::vector<StoreWrite> ActiveCoordinator::take_writes() {
   std::vector<StoreWrite> writes;
   const bool has_intent_change = state_.get_intents().has_changes();
   if (state_.has_changes() || !is_serving_) {
-    const ViewVersion version = history_.advance_version(state_.get_unix_time(), has_intent_change);
+    const ViewVersion version = history_.advance_version(state_.get_unix_time());
     changes_in_flight_ = state_.take_changes(version, max_batch_entry_count, max_batch_size);
+    if (std::ranges::any_of(changes_in_flight_->intents.records, governs_broadcasts))
+      changes_in_flight_->directory.version = history_.mark_intent_commit();
     writes = encode_store_writes(changes_in_flight_->directory);
     std::ranges::move(changes_in_flight_->intent_writes, std::back_inserter(writes));
   }

@@ -390,6 +390,9 @@ void PublisherConnection::check_leader() {
   const ChannelId channel = attachment_->get_channel();
   if (context_.directory.is_incarnation_removed(request_.channel.name, channel))
     return handle_channel_removal(channel);
+  // A restored coordinator has forgotten the entry, and starts a new broadcast for the next request.
+  if (state_ != State::accepted && context_.directory.find_channel(channel) == nullptr)
+    return redirect_publisher("the directory no longer has the channel's entry");
   // A request that cannot take the channel over must not cause a takeover of its log either.
   if (conflict_) {
     if (context_.runtime.get_observed_time() - state_start_time_ >=

@@ -17,6 +17,12 @@ bool lacks_settings(const ChannelConfig& config, const ChannelSettings& expected
 
 }  // namespace
 
+bool governs_broadcasts(const IntentRecord& record) {
+  const std::optional<AccessBlock> block = parse_block(record);
+  return block ? block->kind != BlockKind::lost_merger
+               : record.key.starts_with(show_key_prefix) || record.key.starts_with(pipeline_key_prefix);
+}
+
 std::vector<ChannelId> list_outdated_broadcasts(const ClusterState& state, const IntentRecord& record) {
   std::vector<ChannelId> ids;
   if (!record.value) return ids;

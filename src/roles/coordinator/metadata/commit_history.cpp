@@ -53,10 +53,14 @@ bool CommitHistory::has_records_of(CommitId commit) const {
   return commit.number <= record_.merged_number || is_ancestor(commit);
 }
 
-ViewVersion CommitHistory::advance_version(Duration unix_time, bool has_intent_change) {
+ViewVersion CommitHistory::advance_version(Duration unix_time) {
   version_.number = std::max<uint64_t>(std::max(version_.number, record_.merged_number) + 1,
                                        std::max(unix_time, 0us) / 1us);
-  if (has_intent_change) version_.intent_commit = version_.get_commit();
+  return version_;
+}
+
+ViewVersion CommitHistory::mark_intent_commit() {
+  version_.intent_commit = version_.get_commit();
   return version_;
 }
 

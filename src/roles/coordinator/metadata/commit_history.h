@@ -30,7 +30,9 @@ class CommitHistory {
   const std::string& get_key_id() const { return record_.key_id; }
 
   /// Returns the version of the next commit that changes the directory.
-  ViewVersion advance_version(Duration unix_time, bool has_intent_change);
+  ViewVersion advance_version(Duration unix_time);
+  /// Makes that commit the ViewVersion::intent_commit, and returns its version.
+  ViewVersion mark_intent_commit();
   /// The copies of a merger have been merged as of its `commit`.
   void record_merge(CommitId commit);
   /// Makes every merger that has not registered in this tenure report its copies.

@@ -19,6 +19,8 @@ std::string sign_channel_copy(const RecordSigner& signer, const ChannelCopy& cop
 
 CopyPublisher::CopyPublisher(LinkPool& links, const DirectoryView& view, const IntentStore& intents)
     : links_(links), view_(view), signer_(intents.get_signer()), records_(intents.get_records()) {
+  for (const auto& [key, record] : records_)
+    last_record_commit_ = std::max(last_record_commit_, record.commit_number);
   for (const auto& [id, channel] : view.get_channels()) {
     for (const NodeId merger : list_holders(channel)) held_channels_[merger].insert(id);
   }
@@ -30,7 +32,7 @@ void CopyPublisher::add_merger(Link& link, NodeId merger, const CopyInventory& i
       is_included && inventory.commit.number != 0 && inventory.key_id == signer_.get_key_id();
   CopyUpdate update{.commit = view_.get_version().get_commit(), .key_id = signer_.get_key_id()};
   std::vector<const IntentRecord*> records;
-  if (!is_valid || inventory.commit.number < view_.get_version().intent_commit.number) {
+  if (!is_valid || inventory.commit.number < last_record_commit_) {
     const auto is_known = [&](const IntentRecord* record) {
       return record->commit_number <= inventory.commit.number;
     };
@@ -89,6 +91,7 @@ void CopyPublisher::publish(const CommitChanges& changes) {
   for (const IntentRecord& record : intents.records) records_[record.key] = record;
   for (const std::string& key : intents.dropped_keys) records_.erase(key);
   if (!intents.empty()) {
+    last_record_commit_ = directory.version.number;
     for (const auto& [merger, link] : merger_links_) updates.try_emplace(merger);
   }
   for (auto& [merger, update] : updates) {

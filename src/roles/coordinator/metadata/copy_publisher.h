@@ -34,6 +34,8 @@ class CopyPublisher {
   RecordSigner signer_;
   /// Unlike those of the IntentStore, they are all committed.
   IntentStore::Records records_;
+  /// The highest IntentRecord::commit_number.
+  uint64_t last_record_commit_ = 0;
   std::map<NodeId, std::set<ChannelId>> held_channels_;
   std::map<NodeId, LinkId> merger_links_;
 };

@@ -105,7 +105,13 @@ void NodeRegistry::add_unregistered_node(NodeEntry node) {
   const bool is_full = node.role != Role::merger && view.get_nodes().size() >= max_node_count;
   if (view.find_node(node.id) != nullptr || is_full) return;
   if (view.get_blocks().contains(make_lost_merger_block(node.id))) node.state = NodeState::lost;
+  const NodeEntry* other = find_node_by_name(node.name);
+  const bool is_replaced = node.state != NodeState::lost && other != nullptr &&
+                           other->peer_address == node.peer_address &&
+                           state_.get_status(other->id).is_connected;
   state_.put_node(node);
+  if (is_replaced && node.role == Role::merger)
+    retire_node(node.id, "a node with its name and a new data directory has registered");
 }
 
 void NodeRegistry::apply_lost_records() {
