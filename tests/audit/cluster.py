@@ -35,6 +35,8 @@ jitter_ms = 40
 [work.translate]
 jitter_ms = 10
 """
+# For the scenarios that destroy any two disks of a channel, and then read its whole output.
+THREE_COPY_CONFIG = CONFIG.replace("[cluster]\n", "[cluster]\npayload_copies = 3\n")
 
 
 class Node:
@@ -129,7 +131,7 @@ class Cluster:
                           address=address)
         for _ in range(merger_count):
             self.add_node("merger", "merger")
-        video_flags = [f"--max-tracks={MAX_VIDEO_TRACKS}"] if config == CONFIG else []
+        video_flags = [f"--max-tracks={MAX_VIDEO_TRACKS}"] if config in (CONFIG, THREE_COPY_CONFIG) else []
         for _ in range(VIDEO_PROCESSOR_COUNT):
             self.add_node("video", "processor", "--pool=video", "--cores=1", *video_flags)
             self.add_node("audio", "processor", "--pool=audio", "--cores=1")

@@ -18,7 +18,7 @@ import majority_scenario
 import noisy_scenario
 import shortage_scenario
 from checker import Checker
-from cluster import CHANNEL_CAPACITY, CONFIG, Cluster
+from cluster import CHANNEL_CAPACITY, CONFIG, THREE_COPY_CONFIG, Cluster
 from failover_scenario import FailoverScenario
 from fleet_scenario import FleetScenario
 from majority_scenario import MajorityScenario
@@ -88,8 +88,9 @@ def main() -> int:
         parser.error("--media does not support --credentials")
     merger_count, config = {
         FleetScenario: (fleet_scenario.MERGER_COUNT, ""),
-        FailoverScenario: (failover_scenario.MERGER_COUNT, failover_scenario.LANES_CONFIG),
-        MajorityScenario: (majority_scenario.MERGER_COUNT, CONFIG),
+        FailoverScenario: (failover_scenario.MERGER_COUNT,
+                           failover_scenario.LANES_CONFIG.replace(CONFIG, THREE_COPY_CONFIG)),
+        MajorityScenario: (majority_scenario.MERGER_COUNT, THREE_COPY_CONFIG),
         NoisyScenario: (noisy_scenario.MERGER_COUNT, failover_scenario.LANES_CONFIG),
         ShortageScenario: (shortage_scenario.MERGER_COUNT, shortage_scenario.CONFIG),
     }.get(arguments.scenario_class, ((4, 5, 3)[arguments.seed % 3], CONFIG))
