@@ -27,7 +27,7 @@ add_planted_bug(acknowledgement_before_sync channel/replication/following.cpp "u
 add_planted_bug(release_before_commit roles/merger/channel_leader.cpp "uncommitted_output")
 add_planted_bug(vote_from_rolled_back_disk channel/replication/replica.cpp "divergent_history|divergent_log|missing_unit")
 add_planted_bug(skipped_backfill channel/replication/replica_log_history.cpp "missing_history")
-add_planted_bug(ignored_priority roles/coordinator/active_coordinator.cpp "wrong_survivor" --profile shortages)
+add_planted_bug(ignored_priority roles/coordinator/admin_commands.cpp "wrong_survivor" --profile shortages)
 add_planted_bug(early_suspension roles/ingest/cutoff_controller.cpp "needless_suspension: channel[0-9]+" --profile shortages)
 add_planted_bug(cut_marked_lossless channel/replication/takeover.cpp "divergent_history|stalled_recovery")
 add_planted_bug(shared_uncommitted_tail channel/replication/takeover.cpp "missing_unit|skipped_unit|duplicate_unit|undecodable_frame")
