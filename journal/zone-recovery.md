@@ -102,4 +102,6 @@ It follows [locality](zones.md#a-home-zone-and-rings) and two payload copies. Si
 - **A pause suspended channels** because its delay already exceeded the threshold, so the first lost 100 ms of the catch-up sufficed. That delay is now subtracted for 2 to 4 s.
 - **A stage's own burst** no longer starts a hedge if the same processor has answered later units of another track on time. A merger with one track there still hedges. The gain is not measured.
 
+`shortages`, seeds 90,001 to 91,000: 24 stall, 29 suspend too many channels, and 2 fail otherwise. In five of the six stalls that were looked at, leaderships moved between mergers that were all overloaded; the sixth had takeovers.
+
 What remains at the cut are gaps of about 1 s. They were not traced further; history for the new second copies takes a fifth of the links meanwhile.

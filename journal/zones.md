@@ -46,8 +46,9 @@ and the returned edges rejoined those trees. That was a whole extra copy of ever
 | A channel's languages on one or two processors | Not built. It saves two of a leader's links, and one failure would touch all languages |
 | Subscriptions to single outputs | Not built. All languages share the video, an output's audio is about 3% of the bytes, and a gathered audience uses most outputs |
 | Capping a replay at the live feed's first bundle | Failed: that bundle moves, so a viewer of the past never caught up. The cap is now the live feed's end |
+| The second entry edge next to the first follower | Failed on 600 nodes: after the replacement of an edge, one other had 37 channels instead of 19. Five edges in each zone now share them; that has not run at this size |
 | Returning tracks to a processor that has just come back | Failed: a paused processor got its track back within a second. It must now be up for 30 s |
 
-Planned moves after the seven replacements were 118 before and 106 after, but they now bring tracks home. The 5,000 moves of the full size did not reproduce at this size. Idle processors now tolerate a ratio of 1.75.
+Planned moves after the seven replacements were 118 before and 106 after, but they now bring tracks home. The 5,000 moves of the full size did not reproduce at this size. Idle processors now tolerate a ratio of 1.75, and 600 nodes had 3,024 moves.
 
 **The cost of closed groups.** With a zone away, a merger has three partners, and one false election can move all its leaderships to one of them. See [the loss of a zone](zone-recovery.md#the-second-round).

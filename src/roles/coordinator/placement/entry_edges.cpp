@@ -1,6 +1,14 @@
 #include "roles/coordinator/placement/entry_edges.h"
 
+#include "base/core/hash.h"
+
 namespace tracksplit {
+namespace {
+
+/// In each other zone, this many edges share the channels of a failed one.
+constexpr size_t failover_edge_count = 5;
+
+}  // namespace
 
 std::vector<NodeId> choose_entry_edges(const ClusterState& state, ChannelId channel,
                                        const std::vector<NodeId>& replicas,
@@ -22,8 +30,12 @@ std::vector<NodeId> choose_entry_edges(const ClusterState& state, ChannelId chan
   NodeId second = find_current_edge([&](const NodeEntry& edge) { return edge.zone != leader.zone; });
   for (const NodeId id : replicas) {
     const NodeEntry& merger = *view.find_node(id);
-    if (second == NodeId::none && merger.zone != leader.zone)
-      second = layout.choose_neighbor(merger, Role::edge, channel);
+    if (second != NodeId::none || merger.zone == leader.zone ||
+        !layout.has_zone_share(Role::edge, merger.zone))
+      continue;
+    const std::vector<NodeId> edges =
+        layout.list_nearest(merger, Role::edge, merger.zone, failover_edge_count);
+    second = edges[combine_keys(to_integer(channel), 0) % edges.size()];
   }
   return second == NodeId::none ? std::vector{first} : std::vector{first, second};
 }

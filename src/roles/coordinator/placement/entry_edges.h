@@ -4,7 +4,7 @@
 
 namespace tracksplit {
 
-/// Returns ChannelEntry::entry_edges: an edge next to the leader, and one in another zone next to its likely
+/// Returns ChannelEntry::entry_edges: an edge next to the leader, and one in another zone near its likely
 /// successor. It keeps the usable ones among `current`, because they may have the viewers.
 std::vector<NodeId> choose_entry_edges(const ClusterState& state, ChannelId channel,
                                        const std::vector<NodeId>& replicas,
