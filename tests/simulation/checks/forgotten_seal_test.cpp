@@ -1,45 +1,85 @@
+#include "known_issues/expected_failure.h"
+#include "protocol/client/seal_message.h"
 #include "protocol/peer/takeover_messages.h"
 #include "simulation/checks/unit_loss_fixture.h"
 
 namespace tracksplit {
 namespace {
 
-using ForgottenSealTest = UnitLossTest;
+/// A partition separates two of the channel's mergers and the idle ingests from the other nodes. The
+/// publisher's ingest seals the log and fails, and the publisher moves to the replaced mergers.
+class ForgottenSealTest : public UnitLossTest {
+ protected:
+  void partition_majority() {
+    ASSERT_NO_FATAL_FAILURE(start_channel());
+    get_network().add_frame_observer(
+        [this](const SimulatedRuntime& sender, const SimulatedRuntime&, const Frame& frame) {
+          if (frame.type == PublishAck::type && ingest == nullptr)
+            ingest = &get_node_by_name(sender.get_name());
+          delivered_types.insert(frame.type);
+        });
+    run_for(100ms);
+    std::vector<SimulatedNode*> old_side = get_cluster().list_nodes(Role::ingest);
+    std::erase(old_side, ingest);
+    idle_ingest = old_side.front();
+    old_side.insert(old_side.end(), {replicas[0], replicas[1]});
+    for (SimulatedNode* inside : old_side) {
+      for (SimulatedNode& node : get_cluster().get_nodes()) {
+        if (std::ranges::count(old_side, &node) == 0) get_network().partition(inside->host, node.host);
+      }
+    }
+    // The publisher would otherwise move before the takeover.
+    get_network().partition(get_workload().get_publisher_host(), idle_ingest->host);
+  }
+
+  bool wait_for_message(MessageType type) {
+    return run->get_simulation().run_until([&] { return delivered_types.contains(type); }, 2s);
+  }
+
+  /// Returns the number of units that the replaced mergers acknowledge afterwards.
+  size_t kill_sealed_ingest() {
+    SimulatedCluster::kill_node(*ingest);
+    get_network().unblock(ingest->host, get_workload().get_publisher_host());
+    get_network().unblock(get_workload().get_publisher_host(), idle_ingest->host);
+    get_network().unblock(idle_ingest->host, get_workload().get_publisher_host());
+    const size_t earlier_count = get_workload().get_outcome_count(UnitOutcome::acknowledged);
+    run_for(2 * min_replay_duration);
+    return get_workload().get_outcome_count(UnitOutcome::acknowledged) - earlier_count;
+  }
+
+  /// Returns the number of lost units.
+  size_t heal_and_finish_run() {
+    get_network().heal_partitions();
+    get_cluster().start_node(*ingest);
+    run_for(5s);
+    const size_t lost_count = get_workload().count_lost_units();
+    finish_run();
+    return lost_count;
+  }
+
+  SimulatedNode* ingest = nullptr;
+  SimulatedNode* idle_ingest = nullptr;
+  std::set<MessageType> delivered_types;
+};
 
 TEST_F(ForgottenSealTest, ReplacedMajorityAcknowledgesNothingAfterTheSealedIngestHasFailed) {
-  ASSERT_NO_FATAL_FAILURE(start_channel());
-  SimulatedNode* ingest = nullptr;
-  bool is_sealed = false;
-  get_network().add_frame_observer(
-      [&](const SimulatedRuntime& sender, const SimulatedRuntime&, const Frame& frame) {
-        if (frame.type == PublishAck::type && ingest == nullptr)
-          ingest = &get_node_by_name(sender.get_name());
-        is_sealed |= frame.type == IngestSealed::type;
-      });
-  run_for(100ms);
-  std::vector<SimulatedNode*> old_side = get_cluster().list_nodes(Role::ingest);
-  std::erase(old_side, ingest);
-  old_side.insert(old_side.end(), {replicas[0], replicas[1]});
-  for (SimulatedNode* inside : old_side) {
-    for (SimulatedNode& node : get_cluster().get_nodes()) {
-      if (std::ranges::count(old_side, &node) == 0) get_network().partition(inside->host, node.host);
-    }
-  }
-  // The publisher would otherwise move before the takeover.
-  get_network().partition(get_workload().get_publisher_host(), old_side.front()->host);
-  ASSERT_TRUE(run->get_simulation().run_until([&] { return is_sealed; }, 2s));
-  SimulatedCluster::kill_node(*ingest);
-  get_network().unblock(get_workload().get_publisher_host(), old_side.front()->host);
-  get_network().unblock(old_side.front()->host, get_workload().get_publisher_host());
-  const size_t acknowledged_count = get_workload().get_outcome_count(UnitOutcome::acknowledged);
-  run_for(2 * min_replay_duration);
-  EXPECT_EQ(get_workload().get_outcome_count(UnitOutcome::acknowledged), acknowledged_count);
+  ASSERT_NO_FATAL_FAILURE(partition_majority());
+  ASSERT_TRUE(wait_for_message(IngestSealed::type));
+  ASSERT_TRUE(wait_for_message(PublishSeal::type));
+  EXPECT_EQ(kill_sealed_ingest(), 0);
+  EXPECT_EQ(heal_and_finish_run(), 0);
+}
 
-  get_network().heal_partitions();
-  get_cluster().start_node(*ingest);
-  run_for(5s);
-  EXPECT_EQ(get_workload().count_lost_units(), 0);
-  finish_run();
+TEST_F(ForgottenSealTest, ReplacedMajorityAcknowledgesNothingIfPublishSealIsLost) {
+  ASSERT_NO_FATAL_FAILURE(partition_majority());
+  ASSERT_TRUE(wait_for_message(RequestTakeover::type));
+  get_network().block(ingest->host, get_workload().get_publisher_host());
+  ASSERT_TRUE(wait_for_message(IngestSealed::type));
+  const size_t acknowledged_count = kill_sealed_ingest();
+  const size_t lost_count = heal_and_finish_run();
+  EXPECT_KNOWN_ISSUE(acknowledged_count > 0) << "the replaced mergers acknowledge units";
+  EXPECT_EQ(acknowledged_count, 0);
+  EXPECT_EQ(lost_count, 0);
 }
 
 }  // namespace
