@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from local_cluster import LocalCluster, wait_until
-from recorded_show import S3_CREDENTIALS, S3Server, send_request
+from recorded_show import COPY_PIPELINE, S3_CREDENTIALS, S3Server, send_request
 
 CHANNELS_PER_ENCODER = 25
 SCENARIO = """
@@ -31,16 +31,6 @@ ramp_s = 1
 count = 20
 start_s = 1.5
 ramp_s = 1
-"""
-PIPELINE = """
-[[pipelines]]
-name = "copy"
-format = "h264_aac"
-caption_output = ""
-audio_output = "audio"
-stages = [
-  { name = "video", source = "video", kind = "untranslated", cpu_us = 10, max_latency_ms = 500 },
-  { name = "audio", per_language = true, kind = "untranslated", cpu_us = 5, max_latency_ms = 500 }]
 """
 
 
@@ -65,7 +55,7 @@ def measure_recording(options: argparse.Namespace, directory: Path, stack: conte
                     "-g", "60", "-b:v", rate, "-maxrate", rate, "-bufsize", rate, "-b:a", "64k", clip],
                    check=True)
     scenario.write_text(SCENARIO.format(duration_s=options.duration_s))
-    text = subprocess.check_output([options.program, "bench-config", scenario], text=True) + PIPELINE
+    text = subprocess.check_output([options.program, "bench-config", scenario], text=True) + COPY_PIPELINE
     if options.store == "s3":
         server = stack.enter_context(contextlib.closing(S3Server(directory / "s3")))
         (directory / "key").write_text(S3_CREDENTIALS)

@@ -16,6 +16,17 @@ FRAME_RATE = 30
 BIT_COUNT = 16
 SPEECH_SOURCE = "flite=text='we have three new products.':voice=slt,apad=pad_dur=1,aloop=-1:999999"
 S3_CREDENTIALS = "test-access-key:test-secret-key"
+# Its stages pass their input on.
+COPY_PIPELINE = """
+[[pipelines]]
+name = "copy"
+format = "h264_aac"
+caption_output = ""
+audio_output = "audio"
+stages = [
+  { name = "video", source = "video", kind = "untranslated", cpu_us = 10, max_latency_ms = 500 },
+  { name = "audio", per_language = true, kind = "untranslated", cpu_us = 5, max_latency_ms = 500 }]
+"""
 
 
 def make_numbered_clip(path: Path, duration_s: int, size: str = "320x180") -> None:

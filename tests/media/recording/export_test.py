@@ -17,8 +17,9 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urljoin
 
-from recorded_show import (FRAME_RATE, S3_CREDENTIALS, S3Server, find_free_port,
-                           read_audio_samples, read_frame_numbers, send_request, wait_for_json)
+from recorded_show import (COPY_PIPELINE, FRAME_RATE, S3_CREDENTIALS, S3Server, find_free_port,
+                           make_numbered_clip, read_audio_samples, read_frame_numbers, send_request,
+                           wait_for_json)
 from recording_fixture import RecordingFixture
 from tls_proxy import TlsProxy
 
@@ -125,6 +126,32 @@ class RecordingTest(RecordingFixture):
         path = f"{self.directory}/data/recordings/{recording['directory']}/index.m3u8"
         self.check_frames(path, duration_s)
         self.assertAlmostEqual(len(read_audio_samples(path, "0:a:1")) / 8000, duration_s, delta=0.15)
+
+    def test_load_of_many_recordings_moves_without_a_gap(self) -> None:
+        duration_s, names = 36, [f"shop-{index}" for index in range(60)]
+        self.start_cluster("--edges=3", "--mergers=4", config_text=COPY_PIPELINE)
+        for name in names:
+            self.call_api("PUT", f"/shows/{name}", {"pipeline": "copy", "languages": ["es"], "recording": {}})
+        clip = self.directory / "source.flv"
+        make_numbered_clip(clip, duration_s)
+        ingest = self.cluster.get_addresses("rtmp")["ingest-0"]
+        encoder = self.start_process(
+            "ffmpeg", "-v", "error", "-re", "-i", str(clip),
+            *(item for name in names for item in ("-c", "copy", "-f", "flv", f"rtmp://{ingest}/live/{name}")))
+        self.wait_for_duration(4)
+        self.cluster.signal_node("edge-0", signal.SIGKILL)
+        self.cluster.signal_node("merger-0", signal.SIGKILL)
+        self.wait_for_duration(12)
+        self.cluster.signal_node("edge-1", signal.SIGSTOP)
+        self.wait_for_duration(22)
+        self.cluster.signal_node("edge-1", signal.SIGCONT)
+
+        self.wait_for_end(encoder)
+        wait_for_json(lambda: len(self.list_events("recording.ready")) == len(names), "all recordings")
+        for recording in self.call_api("GET", "/recordings")["recordings"]:
+            self.assertEqual(recording["gap_count"], 0)
+            path = f"{self.directory}/data/recordings/{recording['directory']}/index.m3u8"
+            self.check_frames(path, duration_s)
 
     def test_access_follows_tokens_stops_and_the_delay(self) -> None:
         keys = self.directory / "keys"
