@@ -62,7 +62,7 @@ void RecordingPackager::add_bundle(size_t output_index, PositionedBundle next) {
 }
 
 void RecordingPackager::package_bundles(size_t output_index, std::vector<PositionedBundle> bundles) {
-  for (auto& [position, bundle] : bundles) package_bundle(output_index, position, std::move(bundle));
+  for (PositionedBundle& next : bundles) package_bundle(output_index, next.position, std::move(next.bundle));
 }
 
 void RecordingPackager::package_bundle(size_t output_index, const ReadPosition& position, Bundle bundle) {
