@@ -1,0 +1,46 @@
+# Recording as leased work
+
+**Problem.** A show was gone 60 s after its end. ffmpeg on HLS could record one, but lost 240 of 600 frames when an edge died, and had no subtitles. The aim: each released frame once, in every language, while
+nodes fail, with constant memory, and without any effect on live viewers.
+
+## Choices
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Who records? | A sixth role needs its own certificates, feeds, splice and launcher. An edge has all of that, and the HLS packager | An edge. `--exports-only` gives the isolation of a role for one condition in the topology |
+| What does it read? | `HlsStream` would give the segment numbers of live HLS, but it repeats frames after a takeover and drops 7 s after a jump of the timestamps | One viewer per output, spliced like any other, which feeds `Rendition` directly |
+| Blocking or not? | libcurl's multi interface and callbacks, or a thread for each export | Threads. Backpressure is then a socket that nobody reads, and a stalled store holds up only its own recordings. Every error restarts the attempt, so a retry and a failover are the same code |
+| How is a paused recorder fenced? | `If-Match` on playlists has no equivalent in a directory: with `flock`, a paused holder blocks its successor, and a check before `rename` races | No object is ever replaced. The index is a log of create-only objects, by `If-None-Match` or `link` |
+| Playlists while it grows? | Rewriting 14 of them every 2 s writes 1.6 MB per segment on average over two hours, more than the media | Edges derive them from the index. An entry repeats its chunk of up to 64, so a reader of two hours needs about 80 requests, 56 of them in parallel batches |
+| Where are leases stored? | In etcd, with a commit for each move | Nowhere. Safety is the store's job, so a new coordinator adopts what edges report, and a fenced holder reports the epoch to exceed |
+| How long does the log keep output? | Until the recorder's cursor has passed, which needs a message to the mergers and makes disk use unpredictable | A fixed `max_backlog_s`, which is just a longer retention that admission already counts |
+| Rewinding in `index.m3u8`? | A low-latency player would reload 3,600 segments four times a second, and depend on the store | A second playlist, `dvr.m3u8`. The bundled player changes its source |
+| Pushes | A second way to fill withheld video and missing audio | The HLS packagers, with a muxer that collects their samples. It adds one part, 270 ms |
+
+A successor starts with new packagers. Without a warm-up, their audio would overlap the last segment by two or three frames of silence, so checkpoints are at least 4 s before the recorded end.
+The test compares the checksums of all segments with those of an uninterrupted recorder.
+
+## Wrong guesses
+
+| Guess | What happened | Rule |
+| --- | --- | --- |
+| What a viewer gets is each frame once | After each cut, ffmpeg decoded 13 to 16 frames twice. They are the new log's references, which a viewer does not show, but a fragment cannot hide | The recorder holds the frames since the last keyframe, and replaces them by the references. That costs 2 s of delay. References of a raw fallback stay hidden frames, because they must not replace processed ones |
+| A cache of 1 s for the coordinator's answer is harmless | `channel stop` and an immediate `channel allow` served the stopped recording's playlist | The edge checks its own stops when it answers |
+| The coordinator knows when a log has expired | Its working view could not prove a removal, and a wrong answer would end a live recording | The flag only allows the recorder to give up once the edge refuses too |
+
+## Measurements
+
+[The manual](../docs/integrating/recording.md#measurements) has the figures. The whole cluster ran on four cores that compilers shared, at a load average of 55 to 130, so the delays say little.
+
+- The p99 of other channels was no better than 22 ms with recording, against 16 to 24 ms without. It was 66 and 90 ms in two of three runs on the viewers' edge. We did not trace that. A guess: the 16 channels come from one
+  encoder, so all their segments end at the same moment. The target of at most 10% with 500 channels is not shown: that many did not start on the busy machine.
+- A channel costs 5 to 8 ms of CPU time a second, less with more channels on the edge. There is no profile of it yet.
+- Anonymous memory of an edge with 12 recordings, every 20 s: 166, 198, 206, 210, 212 and 213 MiB, and 216 to 217 from 140 to 220 s. No longer run was made.
+
+## Not solved
+
+- A recording does not go back for units that a takeover had reported as lost, if their holder returns after the recorder has passed them.
+- A push has no fence. An edge that is cut off from the coordinator alone keeps pushing, and the server has to refuse one of the two connections.
+- Each output's connection carries the video too, so five languages copy it five times within the edge.
+- The files of a replaced recorder that no entry lists, and the superseded entries of a chunk, stay until the recording is deleted.
+- A playlist of two hours has 330 kB, and more with session tokens. There are no delta playlists.
