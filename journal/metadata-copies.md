@@ -23,8 +23,10 @@ could put one on air without its delay.
   because it deletes no log, and makes all absent mergers report.
 - The first version also forgot a channel whose mergers were all lost. A test showed that this drops the configuration which a takeover without a survivor needs.
 - Forgetting first cleared the history and raised the merged commit, which released ingests that were waiting for a newer show. A test that passed or failed with the placement revealed it. The history now only marks what must be reported.
+- Ingests and edges first waited for every record that they had seen. In 3 of 3,000 simulated runs, the record of a lost merger had reached no merger, and no edge served for 10 minutes. They now wait only for an operator's records.
+- In another run, a publisher stayed attached to a forgotten entry. It is now redirected.
 - Ids that count from 1 cannot be kept: a new store and an erased one look alike.
 
 ## Checks
 
-The simulator's profile `restores` rolls the store back or erases it, among all other faults. Its workloads have no shows or stops; `restore_test.cpp` and `show_restore_test.cpp` cover those.
+The simulator's profile `restores` rolls the store back or erases it, among all other faults. After those fixes, 2 of seeds 1,001 to 4,000 failed, both at a viewer's splice after a cut; they were not traced. Its workloads have no shows or stops; `restore_test.cpp` and `show_restore_test.cpp` cover those.
