@@ -53,14 +53,14 @@ On real processes, `dense_tls` with its faults had 8.1 Gbit/s between nodes and 
 | Wrong guess: history should pause whenever a disk lacks bandwidth | A chunk itself raises that signal | The copy fell to one chunk a second, and a drain never finished |
 | A backlog after a pause made standbys copy the head | A holder that lagged counted as failed | Only 500 ms without progress does |
 | On saturated links (`beyond_network`), the p99 was 190 to 290 ms, and 120 with three copies | Substitutes queued on the leader's full link | None starts for a merely slow holder while that link has a queue: 135 to 165 ms |
+| Two of three runs of `audit.cluster` lost units that both holders had | They crashed just after the publisher had changed its session and its ingest. No ring had those units, and an archive lacks its last second after a restart | For 5 s after such a change, the standby stores the head: five of five runs passed |
 | Found while modelling: both followers could delete their entries | The leader trusted a reply from before the deletion | A follower that gets entries again counts as incomplete until it replies |
 
 ## Not solved
 
 - The failure of both holders loses the earlier output until one of them returns. That is a third of all double failures.
 - A takeover without a survivor sends the replay over one link, to the holder and often to a substitute. On 6 MB/s, seed 73 of `double_failures` stalls for over 2 s, as it does with three copies when all three fail.
-- In two of three runs, `audit.cluster` reports units as lost that were on the disks of both holders. It kills them while encoders restart, just after an ingest was erased, so no ring has those units, and a restarted
-  merger does not serve the last second of its archive. One of those runs also had an acknowledgement that went back. A single run with three copies passed.
+- A restarted holder serves its archive only up to the commit index in its last checkpoint. If the ring is lost in the same instant as both holders, the rest stays unreadable.
 - A handover to the standby copies the history, 35 MB for a minute of a 2.5 Mbit/s channel. A leader could fetch it only when a viewer asks.
 - With two zones, a substitute can be in the leader's zone.
 - The rest of the bytes between nodes are the five crossings that the roles need, the second copy of sources and results, and duplicates.

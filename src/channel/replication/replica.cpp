@@ -179,8 +179,8 @@ void Replica::continue_backfill() {
   const bool blocks_election =
       log_.has_standbys() && !has_live_leader() && !is_recovering() && !log_.has_head() &&
       (duty_ == ReplicaDuty::holder || get_leaderless_time() >= environment_.timing.get_reply_timeout());
-  const bool needs_entries =
-      duty_ == ReplicaDuty::holder || blocks_election || (log_.has_stream_end() && !log_.has_head());
+  const bool needs_entries = duty_ == ReplicaDuty::holder || blocks_election ||
+                             (duty_ == ReplicaDuty::head_holder && !log_.has_head());
   if (!log_.get_state().is_history_missing || is_detached() || !needs_entries) return backfill_.reset();
   if (backfill_ == nullptr) backfill_ = std::make_unique<Backfill>(environment_, log_, placement_);
   // On a slow link, is_copying_head() expires between two chunks of the head, and history would delay them.

@@ -60,6 +60,9 @@ class Replica {
   /// the messages and syncs of those that release a bundle (journal/cost-per-frame.md).
   void append(const LogEntry& entry);
   void request_commit() { std::get<Leadership>(state_).request_commit(); }
+  void require_third_head(Duration duration) {
+    std::get<Leadership>(state_).get_replicator().require_third_head(duration);
+  }
   /// Gives up the leadership and lets the other replicas campaign first.
   void resign_leadership() { become_leaderless(3 * environment_.timing.get_stall_timeout()); }
 

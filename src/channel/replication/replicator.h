@@ -24,6 +24,8 @@ class Replicator {
   void send_new_entries();
   /// Starts or ends a substitution. Call it after each advance of the commit index, and at the deadline.
   void check_holders();
+  /// For `duration`, every follower stores the head, so that a takeover has a survivor.
+  void require_third_head(Duration duration) { third_head_end_time_ = environment_.now + duration; }
   Instant get_holder_deadline() const { return holder_timer_.get_deadline(); }
   /// A sync of the leader's own disk can end the substitution.
   bool has_late_holder() const { return log_.has_standbys() && holder_timer_.is_late(); }
@@ -140,6 +142,7 @@ class Replicator {
   std::optional<uint32_t> sorted_version_;
   /// As of the last tick: the leader and the holders have enough copies of all retained entries.
   bool has_all_copies_ = false;
+  Instant third_head_end_time_;
   HolderTimer holder_timer_;
   uint32_t last_round_ = 0;
   /// As of the last tick: the responsive followers form no quorum.

@@ -115,14 +115,18 @@ bool Replicator::should_substitute(const Follower& follower) const {
 }
 
 void Replicator::update_modes() {
+  // After the end of the stream, no publisher requests a takeover and replays what is not output yet.
+  const bool needs_third_head = log_.has_stream_end() || environment_.now < third_head_end_time_;
   for (Follower& follower : followers_) {
-    // A former holder continues until its successor has the history. After the end of the stream, no
-    // publisher requests a takeover, so every voter needs the units that are not output yet.
+    // A former holder continues until its successor has the history.
     const bool gets_entries = follower.duty == ReplicaDuty::holder || should_substitute(follower) ||
-                              log_.has_stream_end() ||
+                              needs_third_head ||
                               (follower.has_head && !has_all_copies_ && !follower.is_replaced);
-    if (follower.duty != ReplicaDuty::holder)
-      follower.duty = !gets_entries && has_all_copies_ ? ReplicaDuty::standby : ReplicaDuty::substitute;
+    if (follower.duty != ReplicaDuty::holder) {
+      follower.duty = needs_third_head                   ? ReplicaDuty::head_holder
+                      : !gets_entries && has_all_copies_ ? ReplicaDuty::standby
+                                                         : ReplicaDuty::substitute;
+    }
     if (gets_entries == (follower.mode != Mode::skipping)) continue;
     rewind_follower(follower, gets_entries ? Mode::catching_up : Mode::skipping, follower.next_index);
     if (!gets_entries) continue;

@@ -23,6 +23,8 @@ enum class ReplicaDuty : uint8_t {
   substitute,
   /// Two holders have synced all entries up to `suffix.previous`, so it deletes them.
   standby,
+  /// It fetches only the head, because no ring could replay the last seconds after a takeover.
+  head_holder,
 };
 
 struct Append {

@@ -138,6 +138,16 @@ bool ChannelLeader::process_input(bool can_admit) {
   return is_complete;
 }
 
+// A ring is the third copy of the units that a former holder could not serve after a crash. It starts empty
+// when the publisher changes its session or its ingest, and a new leader does not know when that last was.
+void ChannelLeader::check_ring() {
+  const std::pair owner(state_.get_input().session_id,
+                        input_.has_publisher() ? input_.get_ingest() : NodeId::none);
+  const auto previous = std::exchange(ring_owner_, owner);
+  const bool is_first_session = previous.first == 0 && replica_.get_term() == Term{1};
+  if (owner != previous && !is_first_session) replica_.require_third_head(min_replay_duration);
+}
+
 void ChannelLeader::publish_committed() {
   const LogIndex commit_index = replica_.get_commit_index();
   if (commit_index < inherited_index_) return;

@@ -47,6 +47,8 @@ class ChannelLeader {
   void retain_frames() {
     for (RetainedFrameRecord& record : frame_retention_.take_due_records(state_)) append(std::move(record));
   }
+  /// Call it periodically. Keeps a third copy of the head while no ring is known to hold the last seconds.
+  void check_ring();
   /// Sends the acknowledgements and bundles that the commit index allows.
   void publish_committed();
   /// Adds what has happened since the previous call.
@@ -82,6 +84,8 @@ class ChannelLeader {
   OutputStreams outputs_;
   LeaseDriver leases_;
   InputStream input_;
+  /// The session and the ingest whose ring has received the units at the last check.
+  std::pair<uint64_t, NodeId> ring_owner_;
 };
 
 }  // namespace tracksplit

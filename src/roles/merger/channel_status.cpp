@@ -106,7 +106,7 @@ json describe_channel(const HostedChannel& channel, const Directory& directory, 
               {"state", get_replica_state_name(replica)}, {"term", replica.get_term()},
               {"base_index", log.get_base_index()},       {"commit_index", replica.get_commit_index()},
               {"last_index", log.get_last_index()},       {"voters", json::array()}};
-  constexpr std::array duty_names{"holder", "substitute", "standby"};
+  constexpr std::array duty_names{"holder", "substitute", "standby", "head_holder"};
   status["duty"] = duty_names.at(to_integer(replica.get_duty()));
   for (const NodeId voter : log.get_membership().voters)
     status["voters"].push_back(get_node_name(directory, voter));

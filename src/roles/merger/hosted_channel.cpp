@@ -157,6 +157,7 @@ void HostedChannel::handle_tick() {
   leader_->get_leases().handle_tick(replica_.get_commit_index());
   leader_->get_input().handle_tick();
   leader_->retain_frames();
+  leader_->check_ring();
   if (is_stopping_) leader_->get_input().end_stream();
   report_to_coordinator();
 }

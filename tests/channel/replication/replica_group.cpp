@@ -46,7 +46,7 @@ const char* get_state_name(const Replica& replica) {
 
 struct MessageFormatter {
   std::string operator()(const Append& message) const {
-    constexpr std::array duty_names{"", " substitute", " standby"};
+    constexpr std::array duty_names{"", " substitute", " standby", " head_holder"};
     return fmt::format("Append term={} {} commit={}{}", format_term(message.term),
                        format_range(message.suffix), message.commit_index,
                        duty_names.at(to_integer(message.duty)));

@@ -48,6 +48,22 @@ TEST_F(StandbyTest, PauseOfTheHolderIsHiddenAndCopiesNoHistory) {
   finish_run();
 }
 
+TEST_F(StandbyTest, StandbyStoresTheHeadUntilANewRingIsFull) {
+  start_run();
+  run_for(10s);
+  const SimulatedNode& standby = *list_replicas()[2];
+  for (SimulatedNode* ingest : get_cluster().list_nodes(Role::ingest)) {
+    SimulatedCluster::kill_node(*ingest);
+    get_cluster().start_node(*ingest);
+  }
+  run_for(3s);
+  EXPECT_GT(count_stored_entries(standby), 1000);
+  EXPECT_EQ(standby.data.disk.replicas.begin()->second.find_entry(LogIndex{1}), nullptr);
+  run_for(4s);
+  EXPECT_EQ(count_stored_entries(standby), 0);
+  finish_run();
+}
+
 /// The parameter is the index of the replica that remains.
 class StandbyFailureTest : public StandbyTest, public testing::WithParamInterface<int> {
  protected:
