@@ -1,3 +1,4 @@
+#include "simulation/checks/payload_copy_override.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {
@@ -10,6 +11,7 @@ class LaggingReplicaTest : public ScriptedRunTest, public testing::WithParamInte
   using UnitId = std::pair<Source, SourceTime>;
 
   void start_lag() {
+    apply_payload_copy_override(plan);
     plan.cluster.node_counts[Role::merger] = 5;
     plan.cluster.node_counts[Role::ingest] = std::get<0>(GetParam());
     start_run();

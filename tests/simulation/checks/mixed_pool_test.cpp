@@ -6,6 +6,9 @@
 namespace tracksplit {
 namespace {
 
+/// Decoding costs as much as processing, so tracks with this work are never split.
+constexpr SyntheticWork indivisible_work{.cpu = 10ms, .decode_cpu = 10ms};
+
 /// The parameter is the index of the processor that fails.
 class MixedPoolTest : public ScriptedRunTest, public testing::WithParamInterface<size_t> {
  protected:
@@ -26,6 +29,21 @@ class MixedPoolTest : public ScriptedRunTest, public testing::WithParamInterface
 
   SimulatedNode& get_processor(size_t index) {
     return *get_cluster().list_nodes(Role::video_processor).at(index);
+  }
+
+  void restart_each_processor_beside_large_track() {
+    plan.workloads.front().source.keyframe_interval = 100ms;
+    std::vector<int> frame_rates(17, 10);
+    frame_rates.push_back(80);
+    start_channels(4, indivisible_work, frame_rates);
+    offer_counts.clear();
+    for (size_t offset = 0; offset < 4; ++offset) {
+      SimulatedNode& node = get_processor((GetParam() + offset) % 4);
+      SimulatedCluster::kill_node(node);
+      run_for(2s);
+      get_cluster().start_node(node);
+      run_for(4s);
+    }
   }
 
   void expect_no_fallback(Duration max_gap) {
@@ -73,25 +91,16 @@ TEST_P(MixedPoolTest, TrackThatNearlyFillsACoreWorksOffItsBacklog) {
   expect_no_fallback(400ms);
 }
 
-/// Decoding costs as much as processing, so tracks with this work are never split.
-constexpr SyntheticWork indivisible_work{.cpu = 10ms, .decode_cpu = 10ms};
-
 TEST_P(MixedPoolTest, SmallTracksMoveAwayForTheFailoverOfALargeOne) {
   // With zones, the small tracks may leave a restarted processor empty enough for the large one.
   plan.cluster.zone_count = 1;
-  plan.workloads.front().source.keyframe_interval = 100ms;
-  std::vector<int> frame_rates(17, 10);
-  frame_rates.push_back(80);
-  start_channels(4, indivisible_work, frame_rates);
-  offer_counts.clear();
-  for (size_t offset = 0; offset < 4; ++offset) {
-    SimulatedNode& node = get_processor((GetParam() + offset) % 4);
-    SimulatedCluster::kill_node(node);
-    run_for(2s);
-    get_cluster().start_node(node);
-    run_for(4s);
-  }
+  restart_each_processor_beside_large_track();
   EXPECT_GT(offer_counts[Eviction::smaller_tracks], 0);
+  expect_no_fallback(800ms);
+}
+
+TEST_P(MixedPoolTest, LargeTrackFailsOverInAFullPoolOfSeveralZones) {
+  restart_each_processor_beside_large_track();
   expect_no_fallback(800ms);
 }
 

@@ -1,4 +1,5 @@
 #include "protocol/peer/control_messages.h"
+#include "simulation/checks/payload_copy_override.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {
@@ -14,6 +15,8 @@ class SurvivingCopyTest : public ScriptedRunTest {
     bool has_loss = false;
     std::optional<Error> error;
   };
+
+  SurvivingCopyTest() { apply_payload_copy_override(plan); }
 
   /// Returns what a pinned viewer gets within two seconds.
   Reading read_output() {
@@ -68,6 +71,13 @@ class SurvivingCopyTest : public ScriptedRunTest {
     return spares;
   }
 
+  /// The mergers of the latest incarnation, with a follower that stores the log last.
+  std::vector<SimulatedNode*> list_replicas_with_holder_last() {
+    std::vector<SimulatedNode*> replicas = list_replicas();
+    std::swap(replicas[plan.cluster.policy.payload_copy_count - 1], replicas.back());
+    return replicas;
+  }
+
   /// Erases the followers, and returns the leader once spares have copied its log.
   SimulatedNode& lose_majority() {
     plan.cluster.node_counts[Role::merger] = 8;
@@ -81,11 +91,10 @@ class SurvivingCopyTest : public ScriptedRunTest {
 };
 
 TEST_F(SurvivingCopyTest, EndedShowIsServedWhileOnlyOneMergerRuns) {
-  plan.cluster.policy.payload_copy_count = 3;
   plan.cluster.node_counts[Role::merger] = 3;
   plan.cluster.policy.retention = 10s;
   start_run();
-  const std::vector<SimulatedNode*> replicas = list_replicas();
+  const std::vector<SimulatedNode*> replicas = list_replicas_with_holder_last();
   get_workload().end_stream();
   run_for(2s);
   for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
@@ -184,10 +193,9 @@ TEST_F(SurvivingCopyTest, ViewersGetTheirReferencesIfTheJoinPointBeforeACutHasEx
 }
 
 TEST_F(SurvivingCopyTest, SparesCopyAnEndedShowWithoutAQuorum) {
-  plan.cluster.policy.payload_copy_count = 3;
   plan.cluster.node_counts[Role::merger] = 5;
   start_run();
-  const std::vector<SimulatedNode*> replicas = list_replicas();
+  const std::vector<SimulatedNode*> replicas = list_replicas_with_holder_last();
   get_workload().end_stream();
   run_for(2s);
   for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
@@ -325,10 +333,10 @@ TEST_F(SurvivingCopyTest, MajorityThatOnlyTheCoordinatorAndOneReplicaCannotReach
 }
 
 TEST_F(SurvivingCopyTest, SpareServesAfterTheLastReplicaAndAnotherSpareFailTogether) {
-  plan.cluster.policy.payload_copy_count = 3;
   SimulatedNode& last_replica = lose_majority();
-  const std::vector<SimulatedNode*> spares = list_spares(last_replica);
-  for (SimulatedNode* merger : {&last_replica, spares.front()}) SimulatedCluster::kill_node(*merger);
+  const std::vector<SimulatedNode*> replicas = list_replicas_with_holder_last();
+  ASSERT_EQ(replicas.front(), &last_replica);
+  for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
   restart_edges();
   run_for(2s);
   expect_complete_log();

@@ -4,6 +4,7 @@
 
 #include "adapters/stage/synthetic_work.h"
 #include "roles/coordinator/pipelines/builtin_pipelines.h"
+#include "simulation/checks/payload_copy_override.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {
@@ -30,6 +31,7 @@ class UnitLossTest : public ScriptedRunTest {
   };
 
   UnitLossTest() {
+    apply_payload_copy_override(plan);
     plan.faults.exceeds_durability_promise = true;
     plan.cluster.node_counts[Role::merger] = 5;
   }

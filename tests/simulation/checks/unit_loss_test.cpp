@@ -121,7 +121,6 @@ class LateReplayTest : public UnitLossTest, public testing::WithParamInterface<b
  protected:
   /// A pinned viewer reads an incomplete log, while the publisher and the ingest pause for `replay_delay`.
   void read_incomplete_log(Duration replay_delay) {
-    plan.cluster.policy.payload_copy_count = 3;
     ASSERT_NO_FATAL_FAILURE(start_channel());
     ASSERT_NO_FATAL_FAILURE(commit_without_third_replica());
     for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
@@ -135,7 +134,8 @@ class LateReplayTest : public UnitLossTest, public testing::WithParamInterface<b
       get_cluster().start_node(*replicas[index]);
     }
     run_for(replay_delay);
-    ASSERT_FALSE(output.units.empty());
+    // A standby has no output to serve.
+    ASSERT_EQ(output.units.empty(), plan.cluster.policy.payload_copy_count < replication_factor);
     ASSERT_FALSE(output.is_finished);
     for (SimulatedNode* ingest : get_cluster().list_nodes(Role::ingest)) {
       if (GetParam()) SimulatedCluster::kill_node(*ingest);

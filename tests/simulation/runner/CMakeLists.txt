@@ -8,6 +8,7 @@ add_test(NAME simulation.seeds COMMAND simulate --first-seed 1 --seed-count 300)
 add_test(NAME simulation.extended_seeds COMMAND simulate --first-seed 1001 --seed-count 150)
 # No seed has the audience that an early release needs by default.
 add_test(NAME simulation.early_release_seeds COMMAND simulate --first-seed 2001 --seed-count 100 --early-release-viewers 1)
+add_test(NAME simulation.three_copy_seeds COMMAND simulate --first-seed 3001 --seed-count 100 --payload-copies 3)
 add_test(NAME simulation.churn_seeds COMMAND simulate --profile churn --seed-count 20)
 add_test(NAME simulation.double_failure_seeds COMMAND simulate --profile double_failures --seed-count 20)
 add_test(NAME simulation.shortage_fault_seeds COMMAND simulate --profile shortages_and_faults --seed-count 12)
@@ -28,5 +29,5 @@ endforeach()
 set_tests_properties(simulation.seeds simulation.extended_seeds simulation.early_release_seeds simulation.churn_seeds
                      simulation.double_failure_seeds simulation.shortage_fault_seeds simulation.sentence_seeds
                      simulation.playout_delay_seeds simulation.triple_failure_seeds simulation.cue_seeds
-                     simulation.restore_seeds
+                     simulation.restore_seeds simulation.three_copy_seeds
                      PROPERTIES TIMEOUT 1800 PROCESSORS 2 COST 100)
