@@ -50,7 +50,7 @@ a shortlist, and the signature combines keyed digests by exclusive or. For `simu
 | Before | 8.7 s | 0.13 | 41,911 |
 | After | 4.7 s | 0.12 | 45,049 |
 
-The rest was not profiled. The broadcast of every entry is unchanged; see [the plan](control-plane-plan.md). The first shortlist gave mergers up to 16 replication peers instead of 12, because it ranked leaders
+The rest was not profiled. Every entry was still broadcast then; [subscriptions](subscriptions.md) ended that. The first shortlist gave mergers up to 16 replication peers instead of 12, because it ranked leaders
 without placement's tie-break, and so lacked the peers of the leader that placement chose.
 
 **An older fault showed** once starts came a little earlier: `StallOfAllDisksSuspendsNothing` failed at 1.4 and at 1.8 s. In the traced run, two mergers had reported the stall and the third not yet, so leaderships moved to it,

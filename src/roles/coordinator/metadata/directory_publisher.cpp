@@ -165,9 +165,9 @@ void DirectoryPublisher::send_update(Link& link, DirectoryUpdate update,
                                      const ChannelChanges& changes) const {
   update.removed_channels = changes.removed_ids;
   for (const auto& [entry, sends_config] : changes.entries) {
-    std::optional<ChannelConfig>& config = update.channels.emplace_back(*entry).config;
+    std::optional<ChannelConfig> config =
+        std::exchange(update.channels.emplace_back(*entry).config, std::nullopt);
     if (sends_config && config) link.send(ChannelConfigNotice{entry->id, *std::move(config)});
-    config.reset();
   }
   link.send(update);
   if (changes.dropped_ids.empty()) return;
