@@ -5,7 +5,7 @@ target_compile_definitions(recording_test PRIVATE STAGE_PROGRAM_DIRECTORY="${CMA
 
 # Debian has no S3 server: micromamba create -p DIRECTORY -c conda-forge seaweedfs
 set(TRACKSPLIT_SEAWEEDFS "" CACHE FILEPATH "SeaweedFS's program weed, which enables the tests of S3")
-set(names faults takeovers load access push)
+set(names faults takeovers load privacy access push)
 if(TRACKSPLIT_SEAWEEDFS)
   list(APPEND names s3)
 endif()
@@ -26,4 +26,4 @@ foreach(browser chromium firefox)
                        ENVIRONMENT_MODIFICATION PYTHONPATH=set:${PROJECT_SOURCE_DIR}/tools/player_bench)
 endforeach()
 set_property(TEST recording.rewind.firefox recording.end_to_end.push recording.end_to_end.takeovers
-             recording.end_to_end.load APPEND PROPERTY LABELS extended)
+             recording.end_to_end.load recording.end_to_end.privacy APPEND PROPERTY LABELS extended)

@@ -153,6 +153,23 @@ class RecordingTest(RecordingFixture):
             path = f"{self.directory}/data/recordings/{recording['directory']}/index.m3u8"
             self.check_frames(path, duration_s)
 
+    def test_privacy_keeps_unprocessed_pictures_out(self) -> None:
+        duration_s = 16
+        self.start_cluster()
+        self.call_api("PUT", "/shows/shop", {"languages": ["es"], "recording": {}})
+        encoder = self.start_encoder(duration_s)
+        start_time = time.monotonic()
+        self.wait_for_duration(1)
+        for name in ("video-processor-0", "video-processor-1"):
+            self.cluster.signal_node(name, signal.SIGKILL)
+        processed_count = int((time.monotonic() - start_time + 1) * FRAME_RATE)
+
+        path = f"{self.directory}/data/recordings/{self.wait_for_end(encoder)['directory']}/index.m3u8"
+        numbers = read_frame_numbers(path)
+        self.assertEqual(len(numbers), duration_s * FRAME_RATE)
+        self.assertEqual(set(numbers[processed_count:]), {-1})
+        self.assertIn('X-CONTENT="withheld"', self.read_media_playlist(path))
+
     def test_access_follows_tokens_stops_and_the_delay(self) -> None:
         keys = self.directory / "keys"
         subprocess.run([self.program, "credentials", f"--authority={self.directory}/ca", f"--output={keys}"],
