@@ -143,6 +143,25 @@ TEST_F(SurvivingCopyTest, HistoryIsReadableAfterThreePausedMergersReturn) {
   expect_complete_log();
 }
 
+TEST_F(SurvivingCopyTest, QuickRestartOfAllMergersCutsNoLogIfItsHoldersReturnLast) {
+  plan.cluster.node_counts[Role::merger] = 5;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  const std::vector<SimulatedNode*> mergers = get_cluster().list_nodes(Role::merger);
+  for (SimulatedNode* merger : mergers) SimulatedCluster::kill_node(*merger);
+  // The coordinator marks no merger as down in this time.
+  run_for(400ms);
+  for (SimulatedNode* merger : mergers) {
+    if (std::ranges::count(replicas, merger) == 0) get_cluster().start_node(*merger);
+  }
+  run_for(200ms);
+  for (SimulatedNode* merger : replicas) get_cluster().start_node(*merger);
+  run_for(3s);
+  EXPECT_EQ(get_workload().count_takeovers(), 0);
+  expect_live_viewer(2s);
+  expect_complete_log();
+}
+
 TEST_F(SurvivingCopyTest, HistoryOfTwoLostLogsIsReadableAfterTheirMergersRestart) {
   plan.cluster.node_counts[Role::merger] = 6;
   start_run();

@@ -86,7 +86,7 @@ std::optional<std::string> NodeRegistry::register_node(NodeEntry node, Duration 
   }
   if (node.is_drained && (previous == nullptr || !previous->is_drained))
     state_.record_event(make_node_event(event_types::node_drained, node, "has drained, and exits"));
-  if (previous != nullptr && previous->state == NodeState::down)
+  if (has_restarted || (previous != nullptr && previous->state == NodeState::down))
     state_.get_status(node.id).return_time = state_.now();
   // While the known nodes are still arriving, the absence of another one shows nothing.
   if (is_in_grace_period() && previous != nullptr && !state_.get_status(node.id).start_time)
