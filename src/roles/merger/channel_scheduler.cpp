@@ -169,7 +169,7 @@ void ChannelScheduler::update_duplicates() {
         config.request.playout_delay >=
         2 * config.tracks[video_track].stage.max_latency + LeaseTiming::max_replay_time;
     leaders.push_back(leader);
-    audiences.push_back({is_failover_hidden ? 0 : leader->get_outputs().count_viewers(),
+    audiences.push_back({is_failover_hidden ? 0 : leader->get_outputs().estimate_audience(),
                          config.tracks[video_track].cost_microcores,
                          leader->get_lease_table().get_tracks()[video_track].has_duplicate()});
   }

@@ -187,6 +187,11 @@ uint32_t OutputStreams::count_viewers() const {
   return viewer_count;
 }
 
+uint32_t OutputStreams::estimate_audience() const {
+  const auto is_live = [](const Subscription& item) { return item.is_live && !item.is_closed; };
+  return std::max(count_viewers(), static_cast<uint32_t>(std::ranges::count_if(subscriptions_, is_live)));
+}
+
 bool OutputStreams::has_lagging_subscriber() const {
   return std::ranges::any_of(subscriptions_, [](const Subscription& item) {
     return !item.is_closed && (!item.is_live || !item.link->is_responsive());

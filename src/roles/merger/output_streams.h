@@ -50,6 +50,8 @@ class OutputStreams {
   void handle_audience(const Link& link, const ReportAudience& report);
   void allow_early_release(const Link& link, const StreamKey& stream, Instant now);
   uint32_t count_viewers() const;
+  /// At least one for each live subscription, because edges do not report their HLS viewers.
+  uint32_t estimate_audience() const;
   /// Some subscriber may lack bundles that were released a while ago.
   bool has_lagging_subscriber() const;
   bool has_replaying_subscriber() const {
