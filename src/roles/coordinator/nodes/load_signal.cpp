@@ -42,6 +42,10 @@ bool has_short_iterations(const NodeLoad& load) {
   return load.pressure > 0 && 2 * load.queueing_delay <= load.pressure * max_unthrottled_iteration;
 }
 
+bool has_long_iterations(const NodeLoad& load) {
+  return load.pressure > 0 && load.queueing_delay > load.pressure * max_unthrottled_iteration;
+}
+
 LoadLevel classify_network(Duration delay) {
   return delay >= max_network_delay ? overloaded : delay >= high_network_delay ? high : low;
 }
@@ -138,10 +142,14 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
   headroom_ = std::min(headroom, std::midpoint(headroom_, headroom));
   // A pause may be the first sign of a CPU quota, which the smoothed utilization shows only a step later.
   const float utilization = is_delayed_by_steal ? unstolen_pressure : load.pressure + load.paused_share;
+  // So are long iterations in two reports, since those of a batch of starts end sooner.
+  const bool seems_throttled =
+      !is_processor(role) && !is_delayed_by_steal && has_long_iterations(load) && !unthrottled_samples_[0];
   if (!is_processor(role))
-    growth_factor_ = compute_growth_factor(utilization) / (load.paused_share > 0 ? 2 : 1);
+    growth_factor_ = compute_growth_factor(utilization) / (load.paused_share > 0 || seems_throttled ? 2 : 1);
   (unthrottled_samples_ <<= 1)[0] = load.paused_share == 0 && has_short_iterations(load);
-  if (load.paused_share > max_unthrottled_paused_share || load.is_starved || get_level() >= overloaded)
+  if (seems_throttled || load.paused_share > max_unthrottled_paused_share || load.is_starved ||
+      get_level() >= overloaded)
     unthrottled_samples_.reset();
   channel_counts_ = {channel_count, channel_counts_[0]};
   start_counts_ = {0, start_counts_[0], start_counts_[1]};
