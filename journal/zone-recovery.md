@@ -99,6 +99,8 @@ It follows [locality](zones.md#a-home-zone-and-rings) and two payload copies. Si
 - **`beyond_peak` was never refused,** probably because each link's baseline round trip rose by 0.5 ms a second, as fast as the ramp raised the real one. It now rises by 2% or 0.1 ms every 2 s. A first version also
   let every probe lower it, and then took the jitter of long links for a queue.
 - **Standbys that reserved no bandwidth** overloaded slow disks, because all standbys get entries when all disks are slow. They count in full against a disk, and half against `--max-kbps`.
+- **Cheaper channels hid a CPU quota.** With two copies, the first 24 channels of `starved_mergers` hardly paused the mergers, 35 more were admitted at once, and 4 of 8 seeds failed. Limiting that step by
+  the utilization left 3 of 8. Long iterations in two reports now count as a quota, and 16 of 16 pass.
 - **A pause suspended channels** because its delay already exceeded the threshold, so the first lost 100 ms of the catch-up sufficed. That delay is now subtracted for 2 to 4 s.
 - **A stage's own burst** no longer starts a hedge if the same processor has answered later units of another track on time. A merger with one track there still hedges. The gain is not measured.
 

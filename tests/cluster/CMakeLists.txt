@@ -81,6 +81,10 @@ add_test(NAME simulation.lagging_quorum
          COMMAND simulate --scenario ${PROJECT_SOURCE_DIR}/scenarios/lagging_quorum.toml --scale 10 --seed-count 2 --jobs 1)
 set_tests_properties(simulation.lagging_quorum PROPERTIES LABELS fault_scenario TIMEOUT 900)
 
+add_test(NAME simulation.ingest_capacity_loss
+         COMMAND simulate --scenario ${PROJECT_SOURCE_DIR}/scenarios/ingest_capacity_loss.toml --scale 4 --seed-count 2 --jobs 1)
+set_tests_properties(simulation.ingest_capacity_loss PROPERTIES LABELS fault_scenario TIMEOUT 900)
+
 # COST starts the longest first.
 set_tests_properties(simulation.merger_churn simulation.merger_replacement simulation.stale_worker
                      PROPERTIES COST 100)
