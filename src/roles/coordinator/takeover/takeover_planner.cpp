@@ -135,7 +135,7 @@ void TakeoverPlanner::examine_outage(const ChannelEntry& channel, LogOutage& out
     if (has_slow_disk)
       return has_fast_disk(state_, merger) && state_.is_available(merger) && !state_.is_overloaded(merger);
     return is_merger_fast(state_, merger) && !probe_.is_congested(merger) &&
-           (contains_node(channel.replicas, merger) || has_replica_capacity(state_, channel, merger));
+           (contains_node(sites.survivors, merger) || has_replica_capacity(state_, channel, merger));
   };
   if (cause == TakeoverCause::slow_majority &&
       (!is_better(voters.front()) || std::ranges::count_if(voters, is_better) < 2))
