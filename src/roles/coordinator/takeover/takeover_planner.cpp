@@ -129,8 +129,10 @@ void TakeoverPlanner::examine_outage(const ChannelEntry& channel, LogOutage& out
   std::vector<NodeId> voters = choose_takeover_voters(state_, channel, sites);
   if (voters.empty()) return;
   // If the disks are slow everywhere, as on a shared volume, or no merger has capacity, nothing is gained.
-  // But a fast disk is better than a slow one, whatever is reserved on it.
-  const bool has_slow_disk = count_slow_disks(state_, channel) != 0;
+  // But a fast disk is better than a slow or full one, whatever is reserved on it.
+  const bool has_slow_disk = std::ranges::any_of(channel.replicas, [&](NodeId merger) {
+    return state_.has_slow_disk(merger) || state_.get_status(merger).load.disk.is_full;
+  });
   const auto is_better = [&](NodeId merger) {
     if (has_slow_disk)
       return has_fast_disk(state_, merger) && state_.is_available(merger) && !state_.is_overloaded(merger);
