@@ -114,6 +114,7 @@ class Cluster:
         self.nodes: dict[str, list[Node]] = {}
         self.config_path = directory / "config.toml"
         self.config_path.write_text(config)
+        self.has_three_copies = config.startswith(THREE_COPY_CONFIG)
         self.credentials = Credentials(program, directory) if has_credentials else None
         coordinator_addresses = [self.reserve_address() for _ in range(3)]
         self.coordinator_flags = ["--coordinators", ",".join(coordinator_addresses)]

@@ -85,7 +85,7 @@ class FailoverScenario(Scenario):
                 await self.fail_leader_and_holder(*actions)
             for node in self.cluster.nodes["coordinator"]:
                 await self.inject_fault(self.random.choice(("pause", "kill")), [node], 1.5)
-        await self.lose_two_disks()
+        await (self.lose_two_disks() if self.cluster.has_three_copies else self.read_live_outputs())
         stop_request.set()
         await disruptions
         await self.read_all_outputs()

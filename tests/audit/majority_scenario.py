@@ -72,7 +72,8 @@ class MajorityScenario(Scenario):
         for _ in range(round_count):
             for action in self.random.sample(("pause", "kill", "partition", "power_loss"), 4):
                 await self.fail_majority_and_coordinator(action)
-        await self.lose_majority(loses_survivor=False)
-        await self.read_live_outputs()
-        await self.lose_majority(loses_survivor=True)
+        if self.cluster.has_three_copies:
+            await self.lose_majority(loses_survivor=False)
+            await self.read_live_outputs()
+            await self.lose_majority(loses_survivor=True)
         await self.read_all_outputs()

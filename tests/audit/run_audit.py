@@ -81,6 +81,8 @@ def main() -> int:
                         help="fails nodes beside stuttering ones, then rolls one back and erases another")
     parser.add_argument("--shortage", action="store_const", dest="scenario_class", const=ShortageScenario,
                         help="limits the mergers' disk bandwidth, so that channels are suspended")
+    parser.add_argument("--two-copies", action="store_true",
+                        help="runs --failover or --majority with payload_copies=2, and loses no disks")
     parser.add_argument("--credentials", action="store_true", help="uses TLS, tokens and role certificates")
     parser.add_argument("--output-directory", type=Path, help="receives the nodes' logs and record.pickle")
     arguments = parser.parse_args()
@@ -88,12 +90,13 @@ def main() -> int:
         parser.error("--media does not support --credentials")
     merger_count, config = {
         FleetScenario: (fleet_scenario.MERGER_COUNT, ""),
-        FailoverScenario: (failover_scenario.MERGER_COUNT,
-                           failover_scenario.LANES_CONFIG.replace(CONFIG, THREE_COPY_CONFIG)),
-        MajorityScenario: (majority_scenario.MERGER_COUNT, THREE_COPY_CONFIG),
+        FailoverScenario: (failover_scenario.MERGER_COUNT, failover_scenario.LANES_CONFIG),
+        MajorityScenario: (majority_scenario.MERGER_COUNT, CONFIG),
         NoisyScenario: (noisy_scenario.MERGER_COUNT, failover_scenario.LANES_CONFIG),
         ShortageScenario: (shortage_scenario.MERGER_COUNT, shortage_scenario.CONFIG),
     }.get(arguments.scenario_class, ((4, 5, 3)[arguments.seed % 3], CONFIG))
+    if arguments.scenario_class in (FailoverScenario, MajorityScenario) and not arguments.two_copies:
+        config = config.replace(CONFIG, THREE_COPY_CONFIG)
     # The record only grows, and collections over it would stall the clients.
     gc.disable()
     record = Record()
