@@ -581,7 +581,7 @@ These changes ran together, so the table cannot say what each gains; their own e
 | `peak_zone_loss` | 34 / 394 / 1,597 | 13 / 129 / 283 | 3,601; 655 | 797 | 59; 25 | 48; 24; 33 |
 | `beyond_peak` | 42 / 366 / 1,341 | 19 / 188 / 498 | 3,385; 1,048 | 439 | 0; 0 | 49; 18; 30 |
 
-- **Two payload copies saved little.** A leader sent entries to its standby 114,000 times in the zone run, 0.6 times a channel-second, because it took ordinary commits of 10 to 25 ms for a late follower. The simulator's links had been too even to show that.
+- **Two payload copies saved a fifth of the disk writes, not a third:** 30 instead of 38 Gbit/s with 6,000 channels. A leader sent entries to its standby 0.5 to 0.6 times a channel-second, since real commits vary more than simulated ones. I first read the zone run's 33 Gbit/s as no saving at all, but there the standbys that became holders copied the history.
 - The return of the zone no longer collapses: the median p99 was 387 ms in its first 5 s and 109 ms from 12 s on, against 60 to 96 before the cut.
 - All 25 ended channels were on two mergers of one machine, beside a busy edge and with 1.6 cores stolen. With the zone away they had two replicas and did not move, although 160 mergers were a fifth busy.
 - Machines with an edge sent 540 Mbit/s on average and up to 1,090, and the others about 250. 33 of the 81 Gbit/s went to viewers.
