@@ -98,10 +98,16 @@ void RecordingPackager::package_bundle(size_t output_index, const ReadPosition& 
 
 void RecordingPackager::add_loss(const UnitsLost& loss) {
   if (loss.ranges.empty()) return;
-  const SourceTime start = std::ranges::min(loss.ranges, {}, &LostRange::first_timestamp).first_timestamp;
-  const SourceTime end = std::ranges::max(loss.ranges, {}, &LostRange::end_timestamp).end_timestamp;
+  const Duration start =
+      to_media_time(std::ranges::min(loss.ranges, {}, &LostRange::first_timestamp).first_timestamp);
+  const Duration end =
+      to_media_time(std::ranges::max(loss.ranges, {}, &LostRange::end_timestamp).end_timestamp);
+  // A range can include received units, and is unbounded below after a takeover without a surviving log.
+  const Duration offset = entry_.shifts.empty() ? 0us : entry_.shifts.back().offset;
+  const Duration received_end = std::max(get_recorded_end(0), outputs_.front().last_frame_time) - offset;
+  const Duration missing_start = std::max({start, received_end, to_media_time({})});
   // The ranges of video and audio may come in separate messages.
-  if (to_media_time(start) >= entry_.last_gap_time) add_gap(to_media_time(end), end - start, "lost");
+  if (missing_start < end && missing_start >= entry_.last_gap_time) add_gap(end, end - missing_start, "lost");
 }
 
 void RecordingPackager::finish_output(size_t output_index) {

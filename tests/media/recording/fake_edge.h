@@ -27,6 +27,8 @@ class FakeEdge {
 
   std::vector<Bundle> bundles;
   BundleIndex first_retained_index = 0;
+  /// Precedes the first bundle of each connection.
+  std::optional<UnitsLost> initial_loss;
   /// Replaces WatchEnded.
   std::optional<Error> final_error;
 
@@ -56,6 +58,7 @@ class FakeEdge {
       return void(send_message(socket, Error{ErrorCode::cursor_expired}));
     send_message(socket, WatchAccepted{cursor, MediaFormat::h264_aac});
     send_message(socket, FeedDescription{.languages = {"original", "es"}, .source_language = "en"});
+    if (initial_loss) send_message(socket, *initial_loss);
     TimelineState timeline{.unix_offset = std::chrono::years(50)};
     for (Bundle bundle : bundles) {
       if (bundle.index == cursor.next_bundle) send_message(socket, TimelineUpdate{timeline});

@@ -250,6 +250,23 @@ TEST_F(RecorderTest, ReportsWhatTheLogHasLostAndContinues) {
   }
 }
 
+TEST_F(RecorderTest, CountsOnlyTheUnrecordedPartOfALostRange) {
+  generate_broadcast(16);
+  for (const int missing_s : {-1, 2}) {
+    const std::string name = std::to_string(missing_s);
+    edge_.join_connections();
+    edge_.initial_loss.reset();
+    record_until_crash(name, 1, 3);
+    const SourceTime recorded_end = edge_.bundles.front().video.frames.back().unit.timestamp +
+                                    open_recording(name).read_last_entry().second.value().summary.duration;
+    const SourceTime unbounded_start{Duration{-(int64_t{1} << 60U)}};
+    edge_.initial_loss = UnitsLost{{{Source::video, unbounded_start, recorded_end + missing_s * 1s}}};
+    const RecordingSummary summary = record(name, 2);
+    EXPECT_EQ(summary.gap_count, missing_s > 0 ? 1U : 0U);
+    EXPECT_NEAR(to_seconds(summary.gap_duration), std::max(missing_s, 0), 0.1);
+  }
+}
+
 TEST_F(RecorderTest, EndsWithAGapOnceTheBroadcastHasExpired) {
   generate_broadcast(12);
   record_until_crash("show", 1, 3);
