@@ -36,8 +36,10 @@ std::string describe_location(std::string_view hop, const std::string& node) {
 
 }  // namespace
 
+bool DelayHistory::LateHop::is_severe() const { return max_lateness >= min_severe_lateness; }
+
 bool DelayHistory::LateHop::is_lasting(Instant now) const {
-  return severe_count >= min_lasting_count && end_time - start_time >= min_lasting_duration &&
+  return is_severe() && report_count >= min_lasting_count && end_time - start_time >= min_lasting_duration &&
          now - end_time < max_series_gap;
 }
 
@@ -53,14 +55,23 @@ void DelayHistory::add_duration(Segment segment, Duration duration, Instant now)
 void DelayHistory::add_lateness(Location location, ChannelId channel, Duration lateness, Instant now) {
   if (lateness < min_listed_lateness) return;
   if (late_hops_.size() == max_late_hop_count_ && !late_hops_.contains(location)) {
-    late_hops_.erase(
-        std::ranges::min_element(late_hops_, {}, [](const auto& item) { return item.second.end_time; }));
+    late_hops_.erase(std::ranges::min_element(late_hops_, {}, [now](const auto& item) {
+      return std::pair(item.second.is_severe() && now - item.second.end_time < retention,
+                       item.second.end_time);
+    }));
   }
   const auto [item, is_new] = late_hops_.try_emplace(location);
   LateHop& hop = item->second;
-  if (is_new || now - hop.end_time >= max_series_gap) hop = {.start_time = now};
-  hop = {hop.start_time, now, std::max(hop.max_lateness, lateness), channel,
-         hop.severe_count + (lateness >= min_severe_lateness ? 1 : 0)};
+  // Slight delays are common, and must neither prolong a severe one nor replace its record.
+  const bool is_severe = lateness >= min_severe_lateness;
+  if (hop.is_severe() && !is_severe && now - hop.end_time < retention) return;
+  if (is_new || now - hop.end_time >= max_series_gap || is_severe != hop.is_severe())
+    hop = {.start_time = now};
+  hop.end_time = now;
+  ++hop.report_count;
+  if (lateness <= hop.max_lateness) return;
+  hop.max_lateness = lateness;
+  hop.channel = channel;
 }
 
 bool DelayHistory::is_late(Instant now) const {
@@ -81,9 +92,10 @@ json DelayHistory::describe(const DirectoryView& view, Instant now) const {
 
   std::vector<std::pair<Location, LateHop>> hops(late_hops_.begin(), late_hops_.end());
   std::erase_if(hops, [&](const auto& item) { return now - item.second.end_time > retention; });
-  // Current hops come first, the worst of them first, and then the others from the latest on.
+  // Among the severe hops and then the others, current ones come first, and the worst of those.
   std::ranges::sort(hops, std::greater(), [&](const auto& item) {
-    return std::pair(std::min(item.second.end_time, now - max_series_gap), item.second.max_lateness);
+    return std::tuple(item.second.is_severe(), std::min(item.second.end_time, now - max_series_gap),
+                      item.second.max_lateness);
   });
   hops.resize(std::min(hops.size(), max_shown_hop_count));
   json late_hops = json::array();

@@ -45,11 +45,12 @@ class DelayHistory {
     Instant start_time;
     Instant end_time;
     Duration max_lateness{};
-    /// That of the latest frame.
+    /// That of `max_lateness`.
     ChannelId channel = ChannelId::none;
-    /// The reports of a lateness that viewers may notice.
-    uint32_t severe_count = 0;
+    uint32_t report_count = 0;
 
+    /// Viewers may notice it.
+    bool is_severe() const;
     bool is_lasting(Instant now) const;
   };
 

@@ -96,5 +96,13 @@ TEST_F(DelayMonitorTest, OnePauseIsListedButOnlyALastingDelayMakesAChannelLate) 
   EXPECT_EQ(list_late_channels(), json{"shop"});
 }
 
+TEST_F(DelayMonitorTest, SlightDelaysNeitherProlongNorReplaceASevereOne) {
+  send_frames(20s, 0ms, 400ms);
+  send_frames(5min, 0ms, 70ms);
+  EXPECT_EQ(list_late_channels(), json::array());
+  EXPECT_EQ(describe_channel()["late_hops"][0]["max_lateness_ms"], 400);
+  EXPECT_GT(describe_channel()["late_hops"][0]["age_ms"], 300'000);
+}
+
 }  // namespace
 }  // namespace tracksplit
