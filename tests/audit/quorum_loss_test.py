@@ -85,7 +85,7 @@ class HlsTruncationTest(unittest.TestCase):
         for frame_count, expected_kinds in ((WITHHELD_INDEX, set()), (FRAME_COUNT, {"hls_wrong_picture"})):
             record = make_lost_record()
             replace_file(record, "video/playlist.m3u8", playlist)
-            replace_file(record, "video/part-1.m4s", encode_video(FRAGMENT_FORMAT, frame_count))
+            replace_file(record, "video/part-10000000.m4s", encode_video(FRAGMENT_FORMAT, frame_count))
             self.assertEqual(find_violation_kinds(record), expected_kinds)
 
     def test_rejects_more_than_one_absent_second(self) -> None:
@@ -153,6 +153,7 @@ class SubstitutePictureTest(unittest.TestCase):
         native = Content({withheld_time_us: 4, shown_time_us: 5})
         history = HlsHistory()
         history.withheld_spans_us["video/"].add((0, float("inf")))
+        history.date_offsets_us["video/"].add(0)
         for picture_index, expected_kinds in ((BLACK_INDEX, []), (4, ["hls_wrong_picture"])):
             content = Content({withheld_time_us: picture_index, shown_time_us - 1_200: 4, shown_time_us: 5})
             with mock.patch.object(history, "decode_rendition", return_value=content):

@@ -25,7 +25,7 @@ import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from email.message import Message
-from functools import partial
+from functools import cache, partial
 from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple
@@ -539,9 +539,19 @@ class PlaybackTest(unittest.TestCase):
         evaluate = browser.evaluate_expression
         wait_for_page = partial(browsers.wait_for_page, browser)
 
+        @cache
+        def find_date_offset_s() -> float:
+            """Dates are times of day, and a part's number is its media time in microseconds."""
+            date_ms, name = evaluate("""{
+                const part = player.hls.latestLevelDetails.partList.find(({index}) => index == 0);
+                [part.fragment.programDateTime, part.relurl];
+            }""")
+            return float(date_ms) / 1000 - int(re.findall(r"part-(\d+)", name)[0]) / 1e6
+
         def measure_delay_s() -> float:
-            source_time_s: float = evaluate("player.hls.playingDate.getTime()") / 1000 - MEDIA_TIME_MARGIN_S
-            return time.time() - self.source_origin_s - source_time_s
+            date_offset_s = find_date_offset_s()
+            date_s: float = evaluate("player.hls.playingDate.getTime()") / 1000
+            return time.time() - self.source_origin_s - (date_s - date_offset_s - MEDIA_TIME_MARGIN_S)
 
         def expect_playback(step: str) -> None:
             frame_count = "video.getVideoPlaybackQuality().totalVideoFrames"

@@ -30,7 +30,8 @@ add_planted_bug(skipped_backfill channel/replication/replica_log_history.cpp "mi
 add_planted_bug(ignored_priority roles/coordinator/admin_commands.cpp "wrong_survivor" --profile shortages)
 add_planted_bug(early_suspension roles/ingest/cutoff_controller.cpp "needless_suspension: channel[0-9]+" --profile shortages)
 add_planted_bug(cut_marked_lossless channel/replication/takeover.cpp "divergent_history|stalled_recovery")
-add_planted_bug(shared_uncommitted_tail channel/replication/takeover.cpp "missing_unit|skipped_unit|duplicate_unit|undecodable_frame")
+add_planted_bug(shared_uncommitted_tail channel/replication/takeover.cpp
+                "divergent_history|missing_unit|skipped_unit|duplicate_unit|undecodable_frame" --profile double_failures)
 add_planted_bug(splice_repeats_unit roles/edge/splice.cpp "duplicate_unit")
 add_planted_bug(splice_without_references roles/edge/splice.cpp "undecodable_frame")
 add_planted_bug(replay_without_publisher roles/merger/input_replay.cpp "needless_loss")
