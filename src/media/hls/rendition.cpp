@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/core/checksum.h"
+#include "base/core/held_picture.h"
 #include "media/h264/sequence_parameters.h"
 
 namespace tracksplit {
@@ -12,14 +13,12 @@ namespace {
 constexpr size_t retained_segment_count = 2 * Rendition::listed_segment_count + 1;
 /// The rest of a longer frame counts as a gap.
 constexpr Duration max_bundle_duration = 100ms;
-/// A shorter gap is rounding, and belongs to the part that follows it.
-constexpr Duration max_absorbed_gap = 10ms;
 /// A window without a random access point starts its segment this long before its end, so that the segment
 /// is not empty if the next window starts with one.
 constexpr Duration window_margin = 125ms;
-static_assert(window_margin > max_bundle_duration + max_absorbed_gap);
+static_assert(window_margin > max_bundle_duration + Rendition::max_absorbed_gap);
 constexpr Duration max_segment_start_interval = 2 * Rendition::window_duration - window_margin;
-static_assert(max_segment_start_interval + max_bundle_duration + max_absorbed_gap <
+static_assert(max_segment_start_interval + max_bundle_duration + Rendition::max_absorbed_gap <
               Rendition::target_duration + 500ms);
 /// The lower renditions round their sizes.
 constexpr double max_aspect_ratio_error = 0.02;
@@ -89,6 +88,7 @@ void Rendition::append_bundle(Bundle bundle) {
                                          max_segment_bundle_count));
   }
   for (const Cue& cue : bundle.cues) timeline_.add_cue(cue);
+  carry_references(bundle.video);
   part.bundles.push_back(std::move(bundle));
   part.span.end = std::max(span.end, part.span.end + 1us);
   // Completing the part before the bundle that would overfill it arrives saves a frame interval of delay.
@@ -129,6 +129,8 @@ void Rendition::start_timeline(Duration time, bool is_first_bundle) {
     throw std::runtime_error(fmt::format("timestamp_us={} is below the minimum of {}",
                                          (time - to_media_time({})).count(), -to_media_time({}).count()));
   }
+  if (split_time_ && time >= *split_time_ - max_absorbed_gap) split_time_.reset();
+  references_.clear();
   segments_.clear();
   segment_number_ = time / window_duration;
   segment_bundle_count_ = 0;
@@ -147,6 +149,8 @@ void Rendition::advance_timeline(MediaSpan span, const Bundle& bundle) {
   if (is_random_access_point(bundle) &&
       (record_aspect_ratio(span.start, bundle) || span.start >= get_window_start(*segment_number_ + 1)))
     start_segment(span.start);
+  if (split_time_ && std::max(pending_part_.span.end, (span.start + span.end) / 2) >= *split_time_)
+    split_segment();
   const auto overfills_part = [&] { return span.end - pending_part_.span.start > part_target_duration; };
   if (overfills_part()) fill_gap(span.start);
   if (overfills_part()) complete_part();
@@ -165,6 +169,7 @@ bool Rendition::record_aspect_ratio(Duration time, const Bundle& bundle) {
 }
 
 void Rendition::start_segment(Duration time) {
+  if (split_time_ && *split_time_ < time - max_absorbed_gap) split_segment();
   fill_gap(time);
   complete_segment();
   ++*segment_number_;
@@ -172,6 +177,31 @@ void Rendition::start_segment(Duration time) {
   segment_bundle_count_ = 0;
   pending_part_.starts_segment = true;
   pending_part_.timeline = timeline_;
+}
+
+// The segment's number and start stay, so later boundaries are those of a rendition without a split.
+void Rendition::split_segment() {
+  fill_gap(std::exchange(split_time_, std::nullopt).value());
+  const bool is_boundary = pending_part_.starts_segment && pending_part_.span.start == pending_part_.span.end;
+  if (is_boundary) return references_.clear();
+  complete_segment();
+  pending_part_.starts_segment = true;
+  pending_part_.timeline = timeline_;
+}
+
+void Rendition::carry_references(BundleVideo& video) {
+  std::vector<OutputUnit>& frames = video.frames;
+  if (frames.empty() || is_held_picture(video)) return;
+  const bool is_withheld = frames.back().unit.has_flag(unit_flags::withheld);
+  if (is_withheld || video.is_independent()) references_.clear();
+  if (is_withheld || (references_.empty() && !video.is_independent())) return;
+  if (split_time_) {
+    references_.insert(references_.end(), frames.begin(), frames.end());
+    return;
+  }
+  for (OutputUnit& reference : references_) reference.unit.flags |= unit_flags::decode_only;
+  frames.insert(frames.begin(), references_.begin(), references_.end());
+  references_.clear();
 }
 
 void Rendition::fill_gap(Duration time) {

@@ -22,6 +22,8 @@ class Rendition {
   static constexpr std::chrono::seconds target_duration{4};
   /// Whole frames fill at least the required 85% of it, at every usual frame rate.
   static constexpr Duration part_target_duration = max_part_duration;
+  /// A shorter gap is rounding, and belongs to the part that follows it.
+  static constexpr Duration max_absorbed_gap = 10ms;
   static constexpr size_t listed_segment_count = 8;
   /// The start of a segment depends on its own window and the two before it.
   static constexpr int warmup_window_count = 3;
@@ -66,6 +68,9 @@ class Rendition {
   /// Allows gaps of a further `duration` to be filled; beyond that, a gap restarts the timeline. The owner
   /// passes the real time that has elapsed, so that a source may pause for as long as it likes.
   void extend_gap_budget(Duration duration);
+  /// Ensures a segment boundary at the bundle nearest to `time`, where a recording continues. If that splits
+  /// a segment, both halves have its number, and the second has its video's references as decode-only frames.
+  void set_split_time(Duration time) { split_time_ = time; }
   /// Frees the segments with a lower number, except the last one.
   void remove_segments_before(uint64_t number) {
     while (segments_.size() > 1 && segments_.front().number < number) segments_.pop_front();
@@ -99,6 +104,9 @@ class Rendition {
   /// Returns whether a random access point at `time` starts the next segment ahead of its window.
   bool record_aspect_ratio(Duration time, const Bundle& bundle);
   void start_segment(Duration time);
+  void split_segment();
+  /// Collects `references_` before the split, and prepends them to the first frame after it.
+  void carry_references(BundleVideo& video);
   /// Extends the timeline to `time` without bundles. The packager fills such parts, because hls.js stalls at
   /// a part that is marked as a gap.
   void fill_gap(Duration time);
@@ -120,6 +128,10 @@ class Rendition {
   Duration warmup_end_{};
   /// How much more of gaps may be filled.
   Duration gap_budget_{};
+  /// None once the timeline has passed it.
+  std::optional<Duration> split_time_;
+  /// The frames from the last keyframe to the split.
+  std::vector<OutputUnit> references_;
   /// After the last bundle.
   TimelineState timeline_;
   PartInput pending_part_;

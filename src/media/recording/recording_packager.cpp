@@ -55,6 +55,10 @@ RecordingPackager::RecordingPackager(IndexEntry& entry, FeedDescription descript
       renditions_.push_back(std::move(named));
     }
   }
+  for (NamedRendition& named : renditions_) {
+    if (const RecordedTrack* track = entry_.find_track(named.name))
+      named.rendition.set_split_time(track->end);
+  }
 }
 
 void RecordingPackager::add_bundle(size_t output_index, PositionedBundle next) {
@@ -202,8 +206,11 @@ void RecordingPackager::collect_segments(size_t output_index) {
   for (const size_t index : list_renditions(output_index)) {
     Rendition& rendition = renditions_[index].rendition;
     for (const Rendition::Segment& segment : rendition.get_segments()) {
-      if (!segment.is_complete || segment.parts.back().span.end <= get_recorded_end(index) + time_tolerance)
-        continue;
+      // The segment before a split can end up to half a frame after the recorded end.
+      const Duration recorded_end = get_recorded_end(index);
+      const bool is_recorded = segment.parts.back().span.end <= recorded_end + time_tolerance ||
+                               segment.parts.front().span.start < recorded_end - Rendition::max_absorbed_gap;
+      if (!segment.is_complete || is_recorded) continue;
       add_segment(index, segment);
       has_complete_segment = true;
     }

@@ -11,7 +11,8 @@ namespace tracksplit {
 /// Turns the bundles of all outputs into a recording's files and its next index entry. It performs no I/O.
 ///
 /// Packaging is deterministic, so a successor that reads from the entry's checkpoints produces the last
-/// recorded segments again, skips them, and continues exactly after them.
+/// recorded segments again, skips them, and continues exactly after them. If a takeover has replaced that
+/// part of the log, its segments have other boundaries, and it splits the one that contains the recorded end.
 class RecordingPackager {
  public:
   struct File {

@@ -1,5 +1,6 @@
 #include "media/recording/recorder.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
@@ -160,6 +161,57 @@ TEST_F(RecorderTest, SuccessorsProduceTheFilesOfAnUninterruptedRecorder) {
       EXPECT_EQ(record(name, 3), expected) << name;
       EXPECT_EQ(read_playlists(name), read_playlists(prefix)) << name;
     }
+  }
+}
+
+TEST_F(RecorderTest, SuccessorContinuesAtTheRecordedEndOfALogWithOtherKeyframes) {
+  generate_broadcast(16);
+  const std::vector<std::string> old_pictures = decode_source();
+  record_until_crash("show", 1, 3);
+  const Duration recorded_duration = open_recording("show").read_last_entry().second.value().summary.duration;
+  const int64_t recorded_count = std::lround(to_seconds(recorded_duration) * frame_rate);
+  const int64_t reference_count = recorded_count % 47;
+  ASSERT_NE(reference_count, 0);
+
+  generate_broadcast(16, "-g 47 -bf 0 -crf 35");
+  std::vector<std::string> expected = decode_source();
+  // ffmpeg also outputs the decode-only frames, which precede the first new frame.
+  expected.erase(expected.begin(), expected.begin() + recorded_count - reference_count);
+  expected.insert(expected.begin(), old_pictures.begin(), old_pictures.begin() + recorded_count);
+  const RecordingSummary summary = record("show", 2);
+  EXPECT_NEAR(to_seconds(summary.duration), 16, 0.01);
+  EXPECT_EQ(summary.gap_count, 0U);
+  expect_continuous_tracks("show");
+  EXPECT_TRUE(decode_pictures("show/index.m3u8") == expected);
+  for (const int index : {0, 1}) EXPECT_NEAR(measure_audio_duration_s("show/index.m3u8", index), 16, 0.1);
+}
+
+TEST_F(RecorderTest, SuccessorRepeatsNoFrameOrCueOfALogWithWithheldVideo) {
+  generate_broadcast(16);
+  for (Bundle& bundle : edge_.bundles)
+    bundle.cues = {{bundle.index, bundle.video.frames.back().unit.timestamp, CueKind::json, "{}"}};
+  const std::vector<std::string> old_pictures = decode_source();
+  record_until_crash("show", 1, 3);
+  const Duration recorded_duration = open_recording("show").read_last_entry().second.value().summary.duration;
+  const int64_t recorded_count = std::lround(to_seconds(recorded_duration) * frame_rate);
+  ASSERT_LT(recorded_duration, 12s);
+
+  for (Bundle& bundle : edge_.bundles) {
+    Unit& frame = bundle.video.frames.back().unit;
+    frame.flags = unit_flags::fallback | unit_flags::withheld;
+    frame.payload = {};
+  }
+  EXPECT_NEAR(to_seconds(record("show", 2).duration), 16, 0.01);
+  expect_continuous_tracks("show");
+  const std::vector<std::string> pictures = decode_pictures("show/index.m3u8");
+  ASSERT_EQ(pictures.size(), old_pictures.size());
+  EXPECT_TRUE(std::equal(old_pictures.begin(), old_pictures.begin() + recorded_count, pictures.begin()));
+  for (const int index : {0, 1}) EXPECT_NEAR(measure_audio_duration_s("show/index.m3u8", index), 16, 0.1);
+  const std::string playlist = read_playlists("show")["video"];
+  for (const Bundle& bundle : edge_.bundles) {
+    const std::string attribute = fmt::format("X-CUE-ID=\"{:016x}\"", bundle.index);
+    EXPECT_THAT(playlist, HasSubstr(attribute));
+    EXPECT_EQ(playlist.find(attribute), playlist.rfind(attribute)) << attribute;
   }
 }
 
