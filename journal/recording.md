@@ -25,6 +25,7 @@ The test compares the checksums of all segments with those of an uninterrupted r
 | Guess | What happened | Rule |
 | --- | --- | --- |
 | What a viewer gets is each frame once | After each cut, ffmpeg decoded 13 to 16 frames twice. They are the new log's references, which a viewer does not show, but a fragment cannot hide | The recorder holds the frames since the last keyframe, and replaces them by the references. That costs 2 s of delay. References of a raw fallback stay hidden frames, because they must not replace processed ones |
+| A successor always gets the same segment boundaries | After a takeover without a surviving log, the replayed frames have other keyframes. The segment that contained the recorded end was appended whole, which repeated 1.8 s of video and its cues in 4 of 8 recordings | The successor splits that segment at the recorded end, and prepends the references as hidden frames. Replacing the last segment instead would change a playlist that rewinding viewers have read, and could replace pictures by black |
 | A cache of 1 s for the coordinator's answer is harmless | `channel stop` and an immediate `channel allow` served the stopped recording's playlist | The edge checks its own stops when it answers |
 | The coordinator knows when a log has expired | Its working view could not prove a removal, and a wrong answer would end a live recording | The flag only allows the recorder to give up once the edge refuses too |
 
@@ -40,6 +41,7 @@ The test compares the checksums of all segments with those of an uninterrupted r
 ## Not solved
 
 - A recording does not go back for units that a takeover had reported as lost, if their holder returns after the recorder has passed them.
+- If a replayed log has a segment boundary at the recorded end, but other video and no keyframe there, the pictures are damaged up to the next keyframe. That needs a keyframe interval above 2.1 s, and has not been observed.
 - A push has no fence. An edge that is cut off from the coordinator alone keeps pushing, and the server has to refuse one of the two connections.
 - Each output's connection carries the video too, so five languages copy it five times within the edge.
 - The files of a replaced recorder that no entry lists, and the superseded entries of a chunk, stay until the recording is deleted.
