@@ -65,7 +65,10 @@ ReadResult splice_viewer(ViewerPosition& position, const Generations& generation
     }
     timestamps = {bound, bound, bound};
   }
+  // Without a caption's timestamp, the search could stop after the bundle that announces the lost captions.
+  const bool may_lack_captions = position.has_read_archive() && !timestamps.caption;
   position.start_generation(generations.get_latest(), {first_bundle - margin_size, first_bundle}, timestamps);
+  if (may_lack_captions) position.end_search(position.get_margin_start());
   return ReadAgain{};
 }
 

@@ -91,6 +91,8 @@ void HolderReaders::close(const Link& link, const std::optional<StreamKey>& stre
 }
 
 void HolderReaders::send_bundles() {
+  // A merger with only archived or idle replicas runs no step that would update the budget.
+  if (!readers_.empty()) context_.update_work_budget();
   readers_.remove_if([](Reader& reader) {
     if (reader.is_stored()) {
       reader.log.resume_reads([](LogIndex) { return false; });

@@ -16,6 +16,13 @@ struct ReplicaContext {
   LiveLoadMeter load_meter;
   NodeClocks clocks{runtime};
   ReplicaArchive archive{store};
+
+  /// Call it before asking the WorkBudget, which has no clock of its own.
+  void update_work_budget() {
+    environment.work_budget.update_load(
+        runtime.get_observed_time(),
+        load_meter.measure_load(runtime, store.get_synced_ticket(), peers.get_network_delay()));
+  }
 };
 
 }  // namespace tracksplit

@@ -11,9 +11,7 @@ void ReplicaDriver::update_inputs() {
       may_use_store_reserve_ ? !context_.store.has_reserve() : context_.store.is_congested();
   environment.network_delay = context_.peers.get_network_delay();
   environment.is_low_on_space = context_.store.is_low_on_space();
-  environment.work_budget.update_load(
-      environment.now, context_.load_meter.measure_load(context_.runtime, context_.store.get_synced_ticket(),
-                                                        environment.network_delay));
+  context_.update_work_budget();
   log_.observe_syncs();
 }
 

@@ -1,4 +1,6 @@
+#include "adapters/stage/synthetic_work.h"
 #include "protocol/peer/control_messages.h"
+#include "roles/coordinator/pipelines/builtin_pipelines.h"
 #include "simulation/checks/payload_copy_override.h"
 #include "simulation/checks/scripted_run.h"
 
@@ -11,6 +13,7 @@ class SurvivingCopyTest : public ScriptedRunTest {
     size_t bundle_count = 0;
     /// Of the frames that are shown.
     std::vector<uint64_t> sequences;
+    std::optional<uint64_t> first_caption_sequence;
     bool is_finished = false;
     bool has_loss = false;
     std::optional<Error> error;
@@ -29,6 +32,8 @@ class SurvivingCopyTest : public ScriptedRunTest {
                         {.on_bundle =
                              [&](const Bundle& bundle) {
                                ++reading.bundle_count;
+                               if (!reading.first_caption_sequence && !bundle.audio.captions.empty())
+                                 reading.first_caption_sequence = bundle.audio.captions.front().unit.sequence;
                                if (!bundle.video.frames.empty())
                                  reading.sequences.push_back(bundle.video.frames.back().unit.sequence);
                              },
@@ -50,6 +55,11 @@ class SurvivingCopyTest : public ScriptedRunTest {
     ASSERT_GT(reading.sequences.size(), last_sequence);
     for (size_t index = 0; index < reading.sequences.size(); ++index)
       ASSERT_EQ(reading.sequences[index], index);
+  }
+
+  static void set_sync_latency(SimulatedNode& merger, Duration latency) {
+    auto& options = merger.process->log_store->get_options();
+    options.min_sync_latency = options.max_sync_latency = latency;
   }
 
   /// Empties the caches of the edges.
@@ -183,6 +193,65 @@ TEST_F(SurvivingCopyTest, HistoryOfTwoLostLogsIsReadableAfterTheirMergersRestart
   expect_complete_log();
   EXPECT_FALSE(read_output().has_loss);
   finish_run();
+}
+
+TEST_F(SurvivingCopyTest, HistoryIsReadableIfACutWithASurvivorLiesBetweenTwoLostLogs) {
+  plan.cluster.node_counts[Role::merger] = 6;
+  start_run();
+  size_t takeover_count = 0;
+  for (const size_t paused_count : {3, 2, 3}) {
+    run_for(2 * min_replay_duration);
+    std::vector<SimulatedNode*> replicas = list_replicas_with_holder_last();
+    replicas.resize(paused_count);
+    for (SimulatedNode* merger : replicas) merger->host.pause();
+    run_for(4s);
+    expect_takeovers(++takeover_count);
+    for (SimulatedNode* merger : replicas) merger->host.resume();
+  }
+  run_for(3s);
+  restart_edges();
+  expect_complete_log();
+  finish_run();
+}
+
+TEST_F(SurvivingCopyTest, ArchiveIsServedByIdleMergersWhoseDisksWereSlowAtTheTakeover) {
+  plan.cluster.node_counts[Role::merger] = 6;
+  start_run();
+  // The WorkBudget limits only the reads that are far behind the end of the log.
+  run_for(25s);
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  for (SimulatedNode* merger : replicas) set_sync_latency(*merger, 6s);
+  run_for(200ms);
+  for (SimulatedNode* merger : replicas) merger->host.pause();
+  run_for(3s);
+  expect_takeovers(1);
+  for (SimulatedNode* merger : replicas) {
+    merger->host.resume();
+    set_sync_latency(*merger, 1ms);
+  }
+  run_for(8s);
+  restart_edges();
+  expect_complete_log();
+}
+
+TEST_F(SurvivingCopyTest, ReaderOfAnArchiveWithoutCaptionsIsToldOfTheirLoss) {
+  plan.cluster.node_counts[Role::merger] = 6;
+  const StageConfig fast = make_synthetic_stage_config({.delay = 20ms});
+  plan.cluster.policy.pipelines = {
+      make_synthetic_pipeline({fast, fast, make_synthetic_stage_config({.delay = 9s}), fast})};
+  start_run();
+  run_for(4s);
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  for (SimulatedNode* merger : replicas) merger->host.pause();
+  run_for(3s);
+  expect_takeovers(1);
+  for (SimulatedNode* merger : replicas) merger->host.resume();
+  run_for(20s);
+  restart_edges();
+  expect_complete_log();
+  const Reading reading = read_output();
+  ASSERT_GT(reading.first_caption_sequence, 0U);
+  EXPECT_TRUE(reading.has_loss);
 }
 
 TEST_F(SurvivingCopyTest, ReaderIsToldOfTheLossWhileTheFormerHoldersAreAway) {
