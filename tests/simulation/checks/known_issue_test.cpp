@@ -28,5 +28,31 @@ TEST_F(KnownStallTest, HungStageThatMayAnswerInBurstsFallsBackInTime) {
   expect_live_viewer(2s);
 }
 
+using KnownLossTest = ScriptedRunTest;
+
+TEST_F(KnownLossTest, CutKeepsTheUnitsThatOnlyASubstituteHolds) {
+  plan.cluster.node_counts[Role::merger] = 5;
+  start_run();
+  // The standby stores the head for the first 5 s.
+  run_for(6s);
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  // The standby substitutes for this holder, and gets no checkpoint.
+  replicas[1]->host.pause();
+  run_for(300ms);
+  const std::vector<SimulatedNode*> ingests = get_cluster().list_nodes(Role::ingest);
+  for (SimulatedNode* node : replicas) SimulatedCluster::cut_power(*node);
+  for (SimulatedNode* node : ingests) SimulatedCluster::cut_power(*node);
+  get_workload().restart_publisher();
+  for (const size_t index : {1, 2}) get_cluster().start_node(*replicas[index]);
+  run_for(3s);
+  for (SimulatedNode* node : ingests) get_cluster().start_node(*node);
+  run_for(5s);
+  run->finish_channels();
+  std::set<std::string> kinds;
+  for (const Violation& violation : run->get_violations()) kinds.insert(violation.kind);
+  EXPECT_KNOWN_ISSUE(kinds == std::set<std::string>{"needless_loss"}) << "the substitute's units are lost";
+  EXPECT_EQ(kinds, std::set<std::string>{});
+}
+
 }  // namespace
 }  // namespace tracksplit
