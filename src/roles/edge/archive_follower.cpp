@@ -50,7 +50,9 @@ std::optional<ReadResult> follow_archive(ViewerPosition& position) {
   if (!current) return std::nullopt;
   const ChannelEntry* channel = position.get_context().directory.find_channel(position.get_channel());
   if (channel == nullptr) return position.attach_to_live_feed();
-  if (!feed.get_error() && !position.is_beyond_range() &&
+  // The holder's log may contain an earlier cut, at which the viewer has been spliced.
+  const bool lacks_references = needs_references(position) && !feed.includes_references();
+  if (!feed.get_error() && !lacks_references && !position.is_beyond_range() &&
       position.get_next_bundle() >= feed.get_range()->first)
     return feed.is_replaced() && position.has_all_bundles() ? std::optional(leave_archive(position, *channel))
                                                             : std::nullopt;

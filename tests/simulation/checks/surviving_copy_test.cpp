@@ -214,6 +214,25 @@ TEST_F(SurvivingCopyTest, HistoryIsReadableIfACutWithASurvivorLiesBetweenTwoLost
   finish_run();
 }
 
+TEST_F(SurvivingCopyTest, ReaderGetsItsReferencesAtACutWithinAnArchive) {
+  plan.cluster.node_counts[Role::merger] = 6;
+  plan.workloads.front().source.keyframe_interval = 9s;
+  start_run();
+  run_for(3s);
+  const std::vector<SimulatedNode*> first_replicas = list_replicas();
+  erase_disks({first_replicas[1], first_replicas[2]});
+  run_for(3 * min_replay_duration);
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  for (SimulatedNode* merger : replicas) merger->host.pause();
+  run_for(4s);
+  expect_takeovers(2);
+  for (SimulatedNode* merger : replicas) merger->host.resume();
+  run_for(3s);
+  restart_edges();
+  expect_complete_log();
+  finish_run();
+}
+
 TEST_F(SurvivingCopyTest, ArchiveIsServedByIdleMergersWhoseDisksWereSlowAtTheTakeover) {
   plan.cluster.node_counts[Role::merger] = 6;
   start_run();
