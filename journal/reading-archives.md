@@ -17,13 +17,15 @@ so a live viewer, which is past that end, asks nobody. The read stops 4.5 s afte
 
 Each simulated run that loses units now ends with a reader from the first bundle, under all of the viewers' checks.
 
-## Two bugs
+## Three bugs
 
 An audit of real processes found readers that waited 5 s for each holder. The first guess was the chain of takeovers, but a script of that chain passed. Only a replica's step updated the merger's budget for disk reads. A merger that had archived its last
 replica under load kept that load and that time for ever, and served one chunk. The readers now update the budget.
 
 The splice's search stops where the cached units are ones that the viewer has. For a viewer without any caption, cached bundles without captions passed that test, so it skipped the notice of their loss. A reader of an archive now starts at the cut
 in that case. A live viewer does not, because on a channel without captions it would wait for the replayed payloads.
+
+An archived log can contain an earlier cut. A viewer that was spliced there stayed in a feed without references, and lost the frames up to the next keyframe. It now moves to a feed with them.
 
 ## Not solved
 

@@ -63,7 +63,8 @@ TEST_F(KnownLossTest, CutKeepsTheUnitsThatOnlyASubstituteHolds) {
                        .cursor = Cursor{first_incarnation, 0}},
                       {.on_bundle = [&](const Bundle& bundle) {
                         for (const OutputUnit& frame : bundle.video.frames)
-                          has_frame |= frame.unit.sequence == committed_sequence;
+                          has_frame |= frame.unit.sequence == committed_sequence &&
+                                       frame.unit.timestamp < SourceTime(timeline_reservation);
                       }});
   run_for(2s);
   EXPECT_KNOWN_ISSUE(!has_frame) << "the log lacks the frame with sequence=" << committed_sequence;
