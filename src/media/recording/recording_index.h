@@ -53,6 +53,14 @@ struct TimeShift {
   Duration offset{};
 };
 
+struct RecordedCue {
+  uint64_t id = 0;
+  /// Includes the recording's shift.
+  SourceTime timestamp;
+
+  bool operator==(const RecordedCue&) const = default;
+};
+
 /// The recorder's whole state, and the segments since the start of the entry's chunk.
 struct IndexEntry {
   static constexpr size_t base_field_count = 8;
@@ -68,6 +76,8 @@ struct IndexEntry {
   /// Gaps up to this media time of the broadcast are in `summary`.
   Duration last_gap_time = Duration::min();
   std::vector<RecordedTrack> tracks;
+  /// A log that a takeover has started can carry these again, after the recorded end.
+  std::vector<RecordedCue> recent_cues;
 
   const RecordedTrack* find_track(std::string_view name) const;
 };

@@ -91,6 +91,11 @@ void RecordingPackager::package_bundle(size_t output_index, const ReadPosition& 
       output.checkpoints.push_back({position, time});
   }
   if (output_index == 0) {
+    if (output.end > get_recorded_end(0)) {
+      std::erase_if(bundle.cues, [this](const Cue& cue) {
+        return std::ranges::count(entry_.recent_cues, RecordedCue{cue.id, cue.timestamp}) != 0;
+      });
+    }
     std::vector<Bundle> videos = split_video(bundle, videos_.size());
     while (videos_.size() < videos.size()) add_video_rendition(renditions_[videos_.back()].rendition);
     for (size_t index = 0; index < videos.size(); ++index)
@@ -238,6 +243,11 @@ void RecordingPackager::add_segment(size_t rendition_index, const Rendition::Seg
   }
   if (rendition_index == 0) {
     recorded.cue_ranges = write_cue_ranges(segment);
+    for (const Cue& cue : segment.cues) {
+      if (entry_.recent_cues.size() == max_recent_cue_count)
+        entry_.recent_cues.erase(entry_.recent_cues.begin());
+      entry_.recent_cues.push_back({cue.id, cue.timestamp});
+    }
     for (const auto& [cause, duration] : std::exchange(unmarked_gaps_, {})) {
       recorded.mark_ranges += fmt::format(
           "#EXT-X-DATERANGE:ID=\"gap-{}-{}\",CLASS=\"tracksplit.gap\",START-DATE=\"{}\",X-CAUSE=\"{}\","

@@ -215,6 +215,22 @@ TEST_F(RecorderTest, SuccessorRepeatsNoFrameOrCueOfALogWithWithheldVideo) {
   }
 }
 
+TEST_F(RecorderTest, SuccessorListsEachCueOnceIfTheLogCarriesItAgain) {
+  generate_broadcast(16);
+  record_until_crash("show", 1, 3);
+  const Cue recorded_cue = edge_.bundles[45].cues.at(0);
+  Cue late_cue = recorded_cue;
+  late_cue.id = 46;
+  edge_.bundles[400].cues = {recorded_cue, late_cue};
+  record("show", 2);
+  const std::string playlist = read_playlists("show")["video"];
+  for (const uint64_t id : {recorded_cue.id, late_cue.id}) {
+    const std::string attribute = fmt::format("X-CUE-ID=\"{:016x}\"", id);
+    EXPECT_THAT(playlist, HasSubstr(attribute));
+    EXPECT_EQ(playlist.find(attribute), playlist.rfind(attribute)) << attribute;
+  }
+}
+
 TEST_F(RecorderTest, PausedRecorderChangesNoFileOfItsSuccessor) {
   generate_broadcast(12);
   std::map<fs::path, std::string> files;
