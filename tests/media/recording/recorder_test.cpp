@@ -72,6 +72,24 @@ class RecorderTest : public testing::Test {
     edge_.join_connections();
   }
 
+  /// Like a holder that crashes after `bundle_count` bundles, independent of thread timing. Returns the
+  /// number of recorded frames.
+  int64_t record_first_bundles(const std::string& name, size_t bundle_count) {
+    ReadPosition position{.cursor = {ChannelId{7}, 0}};
+    IndexEntry entry{.epoch = 1, .checkpoints = {position, position}};
+    RecordingPackager packager(entry, {.languages = {"original", "es"}, .source_language = "en"});
+    for (const Bundle& bundle : std::span(edge_.bundles).first(bundle_count)) {
+      for (const size_t output_index : {0, 1}) packager.add_bundle(output_index, {position, bundle});
+      position.cursor.next_bundle = bundle.index + 1;
+      position.last_timestamps.add_units(bundle.audio, bundle.video);
+    }
+    const RecordingDirectory recording = open_recording(name);
+    for (const RecordingPackager::File& file : packager.take_files())
+      recording.create_file(file.path, file.content);
+    EXPECT_TRUE(recording.create_entry(0, entry));
+    return std::lround(to_seconds(entry.summary.duration) * frame_rate);
+  }
+
   std::string read_file(const std::string& path) const {
     std::ifstream file(directory_.get_path(path));
     return {std::istreambuf_iterator<char>(file), {}};
@@ -167,23 +185,30 @@ TEST_F(RecorderTest, SuccessorsProduceTheFilesOfAnUninterruptedRecorder) {
 TEST_F(RecorderTest, SuccessorContinuesAtTheRecordedEndOfALogWithOtherKeyframes) {
   generate_broadcast(16);
   const std::vector<std::string> old_pictures = decode_source();
-  record_until_crash("show", 1, 3);
-  const Duration recorded_duration = open_recording("show").read_last_entry().second.value().summary.duration;
-  const int64_t recorded_count = std::lround(to_seconds(recorded_duration) * frame_rate);
-  const int64_t reference_count = recorded_count % 47;
-  ASSERT_NE(reference_count, 0);
+  std::map<std::string, int64_t> recorded_counts;
+  for (const size_t bundle_count : {121, 181, 241, 301, 421}) {
+    const std::string name = std::to_string(bundle_count);
+    recorded_counts[name] = record_first_bundles(name, bundle_count);
+  }
 
   generate_broadcast(16, "-g 47 -bf 0 -crf 35");
-  std::vector<std::string> expected = decode_source();
-  // ffmpeg also outputs the decode-only frames, which precede the first new frame.
-  expected.erase(expected.begin(), expected.begin() + recorded_count - reference_count);
-  expected.insert(expected.begin(), old_pictures.begin(), old_pictures.begin() + recorded_count);
-  const RecordingSummary summary = record("show", 2);
-  EXPECT_NEAR(to_seconds(summary.duration), 16, 0.01);
-  EXPECT_EQ(summary.gap_count, 0U);
-  expect_continuous_tracks("show");
-  EXPECT_TRUE(decode_pictures("show/index.m3u8") == expected);
-  for (const int index : {0, 1}) EXPECT_NEAR(measure_audio_duration_s("show/index.m3u8", index), 16, 0.1);
+  const std::vector<std::string> new_pictures = decode_source();
+  for (const auto& [name, recorded_count] : recorded_counts) {
+    SCOPED_TRACE(name);
+    const int64_t reference_count = recorded_count % 47;
+    ASSERT_NE(reference_count, 0);
+    // ffmpeg also outputs the decode-only frames, which precede the first new frame.
+    std::vector expected(old_pictures.begin(), old_pictures.begin() + recorded_count);
+    expected.insert(expected.end(), new_pictures.begin() + recorded_count - reference_count,
+                    new_pictures.end());
+    const RecordingSummary summary = record(name, 2);
+    EXPECT_NEAR(to_seconds(summary.duration), 16, 0.01);
+    EXPECT_EQ(summary.gap_count, 0U);
+    expect_continuous_tracks(name);
+    EXPECT_TRUE(decode_pictures(name + "/index.m3u8") == expected);
+    for (const int index : {0, 1})
+      EXPECT_NEAR(measure_audio_duration_s(name + "/index.m3u8", index), 16, 0.1);
+  }
 }
 
 TEST_F(RecorderTest, SuccessorRepeatsNoFrameOrCueOfALogWithWithheldVideo) {
@@ -191,10 +216,8 @@ TEST_F(RecorderTest, SuccessorRepeatsNoFrameOrCueOfALogWithWithheldVideo) {
   for (Bundle& bundle : edge_.bundles)
     bundle.cues = {{bundle.index, bundle.video.frames.back().unit.timestamp, CueKind::json, "{}"}};
   const std::vector<std::string> old_pictures = decode_source();
-  record_until_crash("show", 1, 3);
-  const Duration recorded_duration = open_recording("show").read_last_entry().second.value().summary.duration;
-  const int64_t recorded_count = std::lround(to_seconds(recorded_duration) * frame_rate);
-  ASSERT_LT(recorded_duration, 12s);
+  const int64_t recorded_count = record_first_bundles("show", 181);
+  ASSERT_EQ(recorded_count, 120);
 
   for (Bundle& bundle : edge_.bundles) {
     Unit& frame = bundle.video.frames.back().unit;
@@ -217,7 +240,7 @@ TEST_F(RecorderTest, SuccessorRepeatsNoFrameOrCueOfALogWithWithheldVideo) {
 
 TEST_F(RecorderTest, SuccessorListsEachCueOnceIfTheLogCarriesItAgain) {
   generate_broadcast(16);
-  record_until_crash("show", 1, 3);
+  ASSERT_EQ(record_first_bundles("show", 181), 120);
   const Cue recorded_cue = edge_.bundles[45].cues.at(0);
   Cue late_cue = recorded_cue;
   late_cue.id = 46;
