@@ -240,7 +240,8 @@ TEST_F(RecorderTest, SuccessorRepeatsNoFrameOrCueOfALogWithWithheldVideo) {
 
 TEST_F(RecorderTest, SuccessorListsEachCueOnceIfTheLogCarriesItAgain) {
   generate_broadcast(16);
-  ASSERT_EQ(record_first_bundles("show", 181), 120);
+  // The checkpoint is after the cue, so the successor does not receive its first occurrence.
+  ASSERT_EQ(record_first_bundles("show", 301), 240);
   const Cue recorded_cue = edge_.bundles[45].cues.at(0);
   Cue late_cue = recorded_cue;
   late_cue.id = 46;
