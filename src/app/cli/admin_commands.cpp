@@ -1,5 +1,7 @@
 // The operator's commands: status, channel and node.
 
+#include <fmt/format.h>
+
 #include "app/admin/admin_text.h"
 #include "app/admin/channel_creation.h"
 #include "app/admin/cue_request.h"
