@@ -86,6 +86,7 @@ const ChannelEntry* DirectoryView::find_channel_by_name(const std::string& name)
 
 std::vector<EntryStamp> DirectoryView::list_stamps() const {
   std::vector<EntryStamp> stamps;
+  stamps.reserve(channels_.size());
   for (const auto& [id, entry] : channels_) stamps.push_back({id, entry.revision, entry.config.has_value()});
   return stamps;
 }

@@ -79,6 +79,7 @@ TEST_F(ProcessorPlacementTest, OwnZoneWinsWhileItsProcessorIsIdle) {
 TEST_F(ProcessorPlacementTest, LanguagesShareTheZonesProcessorsUnlessThereIsOnlyOne) {
   const auto place_languages = [this] {
     std::vector<NodeId> chosen;
+    chosen.reserve(4);
     for (int count = 0; count < 4; ++count)
       chosen.push_back(
           placement.choose_processor({.cost_microcores = 1000, .avoided = chosen, .is_language = true}, now)
