@@ -601,8 +601,90 @@ These changes ran together, so the table cannot say what each gains; their own e
 | Leader to edge, with relays | 1.6 / 5.1 / 16.5 | 15.5 | 0; 28 |
 | Edge to viewer | 1.8 / 6.5 / 64.8 | 165.2 | 5; 281 |
 
+## Sixth run: 81031fae, with subscriptions by name and relief during an outage
+
+**`peak_replacement`: one violation.** The most watched channel stalled for 2,084 ms at 25 s, in the warm-up, while its audience joined. Release 0.4.0 had its longest gap at that moment too, and it is still not traced.
+After the warm-up the longest gap was 852 ms, 371 ms above the bare chain's longest delay. No unit fell back, the worst channel's p99 was 1,608 ms, and the audit found two synced payloads for all 19,202,269 acknowledged units.
+
+| Delay, ms | p50 / p99 / p99.9 | Longest |
+| --- | --- | --- |
+| Tracksplit, beyond the stages' work | 24 / 105 / 279 | Gap 852 |
+| The limit: 5 bare hops | 9 / 74 / 177 | 481 |
+| The limit: 8 bare hops | 16 / 98 / 198 | 484 |
+
+| Phase | Half / 90% / last |
+| --- | --- |
+| Registration of 597 nodes after their start, s | 1.2 / 1.2 / 1.2 |
+| Each load generator's p99.9, ms | 202 / 412 / 1,244 |
+| Each load generator's longest gap, ms | 447 / 488 / 852 |
+
+| Hop of a frame, ms | p50 / p90 / p99 | Mean in the slowest 1% | Their worst hop: with a paused machine; otherwise |
+| --- | --- | --- | --- |
+| Load generator | 0.1 / 0.6 / 5.2 | 3.4 | 0; 8 |
+| Publisher to ingest | 2.7 / 6.3 / 19.2 | 17.9 | 1; 33 |
+| Ingest to leader | 1.7 / 4.6 / 14.7 | 19.1 | 1; 23 |
+| Leader to processor | 1.3 / 3.9 / 13.0 | 13.3 | 0; 18 |
+| Video stage, with its work | 159.0 / 165.0 / 167.7 | 159.0 | 0; 0 |
+| Processor to leader | 1.6 / 5.6 / 18.0 | 15.3 | 0; 21 |
+| Waiting for audio, with its work | 0.0 / 0.0 / 0.1 | 1.1 | 0; 3 |
+| Commit: to a follower's disk and back | 7.2 / 15.0 / 40.2 | 32.8 | 0; 96 |
+| Leader to edge, with relays | 1.3 / 4.4 / 17.8 | 24.6 | 1; 46 |
+| Edge to viewer | 1.5 / 6.4 / 40.7 | 66.5 | 2; 171 |
+
+| Role | Processes | Cores | Main thread, % (half / 90% / largest): computing | In the kernel, mostly sending | Waiting for a core | Waiting for input | Disk writes, Gbit/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| audio | 122 | 10.0 | 6 / 8 / 9 | 2 / 3 / 6 | 1 / 4 / 8 | 91 / 93 / 94 | 0.0 |
+| audit | 240 | 2.5 | 1 / 1 / 1 | 0 / 1 / 1 | 0 / 1 / 2 | 99 / 99 / 99 | 0.1 |
+| coordinator | 3 | 0.6 | 13 / 15 / 15 | 7 / 8 / 8 | 6 / 6 / 6 | 73 / 91 / 91 | 0.0 |
+| edge | 103 | 10.6 | 5 / 6 / 9 | 5 / 7 / 9 | 1 / 5 / 9 | 88 / 92 / 95 | 0.0 |
+| ingest | 58 | 6.4 | 5 / 8 / 9 | 5 / 7 / 9 | 2 / 5 / 7 | 88 / 91 / 93 | 0.0 |
+| merger | 240 | 48.5 | 8 / 11 / 16 | 6 / 8 / 10 | 2 / 6 / 11 | 83 / 88 / 90 | 25.4 |
+| shard | 112 | 23.9 | 0 / 0 / 3 | 0 / 0 / 2 | 0 / 1 / 7 | 100 / 100 / 100 | 0.0 |
+| video | 58 | 10.0 | 14 / 17 / 19 | 3 / 5 / 7 | 3 / 7 / 11 | 80 / 83 / 95 | 0.0 |
+
+| Machines (half / 90% / largest) | Busy cores | Of those, in none of these processes | Waiting for the disk | Stolen cores | Longest pause, ms | TCP segments sent a second | Connections opened a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| With nodes: 200 | 1.70 / 2.10 / 2.47 | 1.26 / 1.56 / 1.83 | 0.20 / 0.31 / 0.42 | 0.35 / 1.39 / 2.71 | 0 / 25 / 85 | 63,208 / 93,938 / 122,765 | 1 / 4 / 14 |
+| Load: 56 | 1.55 / 1.92 / 2.10 | 1.14 / 1.38 / 1.57 | 0.00 / 0.00 / 0.00 | 0.25 / 1.13 / 1.43 | 0 / 41 / 51 | 43,058 / 44,106 / 49,275 | 2 / 7 / 131 |
+
+The last ones were on machines with 1 to 2.2 cores stolen. One load machine had 100 of the 424 slowest frames.
+
+**`peak_zone_loss`: 355 stalls and 7 suspended channels,** none ended. Fallback was 0.012%, and the worst channel's p99 3,072 ms. The zone was cut off from 53 to 78 s.
+
+| Delay, ms | p50 / p99 / p99.9 | Longest |
+| --- | --- | --- |
+| Tracksplit, beyond the stages' work | 31 / 325 / 1,275 | Gap 3,287 |
+| The limit: 5 bare hops | 12 / 131 / 696 | 1,722 |
+| The limit: 8 bare hops | 21 / 168 / 411 | 2,109 |
+
+| From, s | Frames a second | Median over generators and 100 ms: p50 | p99 | Longest, ms | 5 bare hops: p50 / p99 / longest | Machines (half / 90% / largest): Mbit/s | TCP segments a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 | 24,083 | 15 | 25 | 324 | 6 / 33 / 233 |  |  |
+| 5 | 83,165 | 18 | 36 | 382 | 7 / 42 / 144 |  |  |
+| 10 | 142,387 | 19 | 48 | 437 | 8 / 59 / 271 |  |  |
+| 15 | 198,891 | 21 | 65 | 491 | 8 / 66 / 187 |  |  |
+| 20 | 257,978 | 21 | 72 | 755 | 8 / 88 / 408 |  |  |
+| 25 | 349,306 | 24 | 69 | 1,092 | 10 / 107 / 531 |  |  |
+| 30 | 359,923 | 22 | 69 | 492 | 8 / 100 / 328 | 415 / 638 / 868 | 64,901 / 92,683 / 119,715 |
+| 35 | 360,211 | 21 | 62 | 786 | 8 / 91 / 276 | 416 / 631 / 811 | 62,927 / 91,684 / 112,788 |
+| 40 | 359,779 | 21 | 70 | 481 | 8 / 83 / 243 | 392 / 636 / 820 | 62,803 / 91,712 / 115,213 |
+| 45 | 360,290 | 21 | 64 | 417 | 8 / 84 / 276 | 410 / 644 / 829 | 62,815 / 92,577 / 116,434 |
+| 50 | 351,985 | 21 | 61 | 716 | 9 / 83 / 324 | 401 / 650 / 869 | 63,334 / 92,221 / 119,703 |
+| 55 | 365,619 | 46 | 224 | 3,418 | 17 / 117 / 438 | 551 / 1,052 / 1,331 | 96,108 / 145,952 / 175,832 |
+| 60 | 360,174 | 43 | 148 | 701 | 15 / 98 / 292 | 513 / 1,073 / 1,354 | 89,764 / 147,406 / 180,061 |
+| 65 | 360,761 | 36 | 149 | 1,152 | 14 / 94 / 322 | 413 / 1,002 / 1,312 | 79,229 / 136,032 / 174,343 |
+| 70 | 359,326 | 36 | 165 | 746 | 14 / 127 / 470 | 385 / 954 / 1,243 | 72,409 / 131,292 / 168,424 |
+| 75 | 357,470 | 35 | 225 | 2,453 | 13 / 145 / 479 | 381 / 898 / 1,193 | 71,219 / 124,329 / 160,935 |
+| 80 | 360,217 | 45 | 389 | 2,708 | 22 / 518 / 1,722 | 472 / 1,000 / 1,379 | 92,515 / 143,753 / 190,515 |
+| 85 | 361,610 | 33 | 236 | 3,545 | 16 / 228 / 1,522 | 441 / 979 / 1,397 | 86,818 / 136,801 / 185,445 |
+| 90 | 359,080 | 30 | 149 | 1,519 | 14 / 146 / 1,534 |  |  |
+| 95 | 15,496 | 72 | 129 | 2,365 | 14 / 821 / 986 |  |  |
+
 ## What stands in the way
 
-The network of each machine, not its cores. 5.1 Gbit/s of sources become 55 between nodes, and every hop has a p99 of 37 to 134 ms, of which a frame takes eight. The
-next steps are therefore payloads on two disks, placement that stays in a zone, and fewer hops. About 22,000 links also send heartbeats although most carry no channel; slowing those was
-written, but never ran in the simulator, and was left out.
+The network of each machine, not its cores: the loops wait for input 80 to 90% of the time. 5.1 Gbit/s of sources become 43 between nodes, 16 of them across zones, and viewers take another 33.
+
+- Without a zone, the busiest tenth of the machines sends over 1 Gbit/s and 146,000 segments a second, which is beyond what their tunnels carry without a queue. Those are machines with an edge. Placement does not know that a merger shares its machine with one.
+- At the cut and at the return, standbys become holders and copy history over those links. The p99 is still 2.4 times that before the cut 12 s after the return.
+- The median is 2.6 times that of five bare hops. A frame takes eight, or seven with an early release, which these channels have too few viewers for. The commit alone takes 7 of its 24 ms.
+- 3,500 tracks still move for balance in a run.
