@@ -14,7 +14,7 @@ using Packet = Owner<AVPacket, av_packet_free>;
 /// A file in memory. The MP4 muxer opens its output again to move the index to the start.
 class MemoryFile {
  public:
-  explicit MemoryFile(std::string_view content = {})
+  explicit MemoryFile(std::string_view content = "")
       : file_(fdopen(memfd_create("clip", MFD_CLOEXEC), "w+b")) {
     if (!file_ || std::fwrite(content.data(), 1, content.size(), file_.get()) != content.size() ||
         std::fflush(file_.get()) != 0)
