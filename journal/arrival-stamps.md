@@ -8,7 +8,7 @@ That was about 900 lines, 21 bug files, among them several early releases, and t
 
 ## Decision
 
-The ingest stamps each unit, the stamp is logged, and the edge releases from it. [The architecture](../docs/architecture.md#arrival-times) has the rules.
+The ingest stamps each unit, the stamp is logged, and the edge releases from it. [The architecture](../docs/internals/delays.md#arrival-times) has the rules.
 
 | Question | Options | Choice |
 | --- | --- | --- |
