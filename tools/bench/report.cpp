@@ -59,6 +59,7 @@ void add_client_metrics(Json& report, const Measurements& measured) {
       {"bystander_sample_count", measured.bystander_delay.get_sample_count()},
       {"fallback_ratio", divide(measured.fallback_count, measured.verified_unit_count)},
       {"worst_track_fallback_ratio", to_metric(measured.worst_track_fallback_ratio)},
+      {"join_p95_ms", get_percentile(joins, 0.95)},
       {"join_p99_ms", get_percentile(joins, 0.99)},
       {"generator_lag_p99_ms", get_percentile(measured.generator_lag, 0.99)},
   });

@@ -20,6 +20,7 @@ NODE_START_S = -25
 SHARD_START_S = -12
 # How long the nodes outlive the scenario, while viewers receive its last units.
 LINGER_S = 22
+TIMELINE_STEP_S = 5
 
 
 def add_run_options(parser: argparse.ArgumentParser) -> None:
@@ -85,6 +86,14 @@ class FleetPlan:
         )
         self.data_machine_count: int = fleet["data_machine_count"]
         self.load_machine_count: int = fleet["load_machine_count"]
+        # The last load machines carry the audience, and the others publish. With 0, all do both.
+        self.audience_machine_count: int = fleet.get("audience_machine_count", 0)
+        if not 0 <= self.audience_machine_count < self.load_machine_count:
+            raise ValueError(
+                f"audience_machine_count={self.audience_machine_count} must be from 0 to"
+                f" load_machine_count={self.load_machine_count} - 1"
+            )
+        self.chain_flow_count: int = fleet.get("chain_flow_count", 4)
         self.machine_count = self.data_machine_count + self.load_machine_count
         self.scenario_text = re.sub(
             r"(?m)^(count|min_admitted_channel_count) = (\d+)",
@@ -100,6 +109,10 @@ class FleetPlan:
 
     def get_host(self, machine_index: int) -> str:
         return str(self.options.hosts.format(machine_index))
+
+    def get_status_command(self) -> list[str]:
+        security = ["--credentials", str(self.options.credentials)] if self.options.credentials else []
+        return [self.options.program, "bench-status", *security]
 
     def get_time(self) -> float:
         return float(time.time() - self.options.start_time)

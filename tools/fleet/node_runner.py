@@ -35,6 +35,7 @@ class NodeRunner:
         self.host = plan.get_host(plan.options.index)
         self.peer_port = 8000 + slot.slot_index
         self.client_port = 9000 + slot.slot_index
+        self.is_paused = False
         self.faults: list[dict[str, Any]] = []
         self.errors: list[str] = []
         self.audit_results: list[Any] = []
@@ -134,10 +135,12 @@ class NodeRunner:
         node.wait()
 
     def pause_node(self, node: subprocess.Popen[bytes], action: str, duration_s: float) -> None:
+        self.is_paused = True
         os.killpg(node.pid, signal.SIGSTOP)
         start_s = self.plan.get_time()
         self.faults.append({"node": self.slot.get_name(), "action": action, "time_s": round(start_s, 2)})
         self.plan.sleep_until(start_s + duration_s)
+        self.is_paused = False
 
     def run_to_end(self, node: subprocess.Popen[bytes]) -> None:
         pause_s = self.plan.options.pause_coordinator
@@ -153,10 +156,5 @@ class NodeRunner:
         self.plan.sleep_until(self.plan.duration_s + LINGER_S)
 
     def query_status(self) -> Any:
-        options = self.plan.options
-        security = ["--credentials", options.credentials] if options.credentials else []
-        return json.loads(
-            subprocess.check_output(
-                [options.program, "bench-status", *security, f"{self.host}:{self.peer_port}"]
-            )
-        )[0]
+        address = f"{self.host}:{self.peer_port}"
+        return json.loads(subprocess.check_output([*self.plan.get_status_command(), address]))[0]

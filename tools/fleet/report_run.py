@@ -10,7 +10,6 @@ import sys
 import tempfile
 import tomllib
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
 from operator import itemgetter
 from pathlib import Path
@@ -19,11 +18,11 @@ from typing import Any
 
 from fleet_plan import NODE_START_S, read_compressed
 from frame_paths import HOP_NAMES, FramePath, join_frame_paths
+from report_tables import format_quantiles, print_table
+from report_timeline import print_recovery, print_timeline, print_traffic
 from shared_clock import convert_time
 
 Record = dict[str, Any]
-TIMELINE_STEP_S = 5
-SPREAD = (0.5, 0.9, 1.0)
 COUNTER_NAMES = (
     "violation_count",
     "acked_unit_count",
@@ -37,6 +36,7 @@ COUNTER_NAMES = (
     "fallback_ratio",
     "worst_channel_added_delay_p99_ms",
     "admission_max_ms",
+    "join_p95_ms",
     "join_p99_ms",
     "channels_per_core",
     "peer_mbit_s",
@@ -49,25 +49,11 @@ COUNTER_NAMES = (
 )
 
 
-def format_quantiles(values: Iterable[float], shares: Sequence[float] = SPREAD, precision: int = 0) -> str:
-    ordered = sorted(values)
-    if not ordered:
-        return ""
-    return " / ".join(
-        f"{ordered[min(len(ordered) - 1, int(share * len(ordered)))]:,.{precision}f}" for share in shares
-    )
-
-
-def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    for row in (header, ["---"] * len(header), *rows):
-        print("|", " | ".join(map(str, row)), "|")
-    print()
-
-
 def read_machine(directory: Path) -> Record:
     machine: Record = read_compressed(directory / "machine.json.gz")
     for kind in ("frames", "timeline", "chain"):
         machine[kind] = [read_compressed(path) for path in directory.glob(f"{kind}*.json.gz")]
+    machine["directory"] = directory
     machine["coordinator_log"] = "".join(
         gzip.decompress(path.read_bytes()).decode(errors="replace")
         for path in directory.glob("coordinator-*.log.gz")
@@ -76,6 +62,7 @@ def read_machine(directory: Path) -> Record:
 
 
 def merge_records(program: str, scenario_text: str, directories: list[Path], report_path: Path) -> Record:
+    """Returns the benchmark's report, with its printed form as "summary"."""
     with tempfile.TemporaryDirectory() as scratch_directory:
         scenario_path = Path(scratch_directory, "scenario.toml")
         scenario_path.write_text(scenario_text)
@@ -94,8 +81,7 @@ def merge_records(program: str, scenario_text: str, directories: list[Path], rep
             stdout=subprocess.PIPE,
             text=True,
         ).stdout
-    print(f"```\n{summary}```\n")
-    return dict(json.loads(report_path.read_text()))
+    return {**json.loads(report_path.read_text()), "summary": summary}
 
 
 def print_delays(report: Record, machines: list[Record], scenario: Record) -> None:
@@ -120,6 +106,31 @@ def print_delays(report: Record, machines: list[Record], scenario: Record) -> No
         ("Figure", "Value"),
         [(f"`{name}`", f"{report[name]:,.9g}") for name in COUNTER_NAMES if report.get(name) is not None],
     )
+
+
+def print_load_groups(program: str, scenario_text: str, machines: list[Record]) -> None:
+    """Reports the machines of the audience apart from those of the publishers and verifying viewers."""
+    for title, is_audience_only in (("The audience", True), ("Publishers and verifying viewers", False)):
+        group = [
+            machine
+            for machine in machines
+            if not machine["nodes"] and machine["is_audience_only"] == is_audience_only
+        ]
+        with tempfile.TemporaryDirectory() as directory:
+            report = merge_records(
+                program, scenario_text, [machine["directory"] for machine in group], Path(directory, "report")
+            )
+        print(f"**{title}, on {len(group)} machines.**\n")
+        print_delays(report, group, tomllib.loads(scenario_text))
+        print_timeline(group)
+
+
+def print_gaps(report: Record) -> None:
+    gaps = (
+        f"{gap['gap_ms']:,.0f} ms at {gap['time_s']:.1f} s ({gap['channel']}, {gap['edge']})"
+        for gap in report["longest_gaps"]
+    )
+    print("The longest gaps:", ", ".join(gaps) or "none", end=".\n\n")
 
 
 def print_phases(report: Record, machines: list[Record]) -> None:
@@ -150,6 +161,9 @@ def print_phases(report: Record, machines: list[Record]) -> None:
         ],
     )
     down_names = set(re.findall(r'node "([^"]+)" is down', log_text))
+    avoided_roles = Counter(re.findall(r'node "([a-z]+)-[^"]+" is avoided', log_text))
+    avoided_text = ", ".join(f"{role}={count}" for role, count in avoided_roles.items())
+    print(f"Nodes that became avoided: {avoided_text or 'none'}.", end=" ")
     faults = sorted((fault for machine in machines for fault in machine["faults"]), key=itemgetter("time_s"))
     print(
         f"{len(down_names)} nodes were declared down. Faults:",
@@ -300,51 +314,6 @@ def print_usage(machines: list[Record]) -> None:
     )
 
 
-def compute_step_rates(machines: list[Record], step: int, key: str) -> list[float]:
-    """Returns the increase of a counter per second, on each machine with nodes during `step`."""
-    first, last = (str(index * TIMELINE_STEP_S) for index in (step, step + 1))
-    return [
-        (counters[last][key] - counters[first][key]) / TIMELINE_STEP_S
-        for machine in machines
-        if machine["nodes"] and {first, last} <= (counters := machine["counters_by_second"]).keys()
-    ]
-
-
-def print_timeline(machines: list[Record]) -> None:
-    points, chain_delays = defaultdict(list), defaultdict(list)
-    for machine in machines:
-        for point in (point for timeline in machine["timeline"] for point in timeline["points"]):
-            points[int(point["time_s"] / TIMELINE_STEP_S)].append(point)
-        for time_s, delay_ms in (sample for chain in machine["chain"] for sample in chain["5"]):
-            chain_delays[int(time_s / TIMELINE_STEP_S)].append(delay_ms)
-    print_table(
-        (
-            "From, s",
-            "Frames a second",
-            "Median over generators and 100 ms: p50",
-            "p99",
-            "Longest, ms",
-            "5 bare hops: p50 / p99 / longest",
-            "Machines (half / 90% / largest): Mbit/s",
-            "TCP segments a second",
-        ),
-        [
-            (
-                step * TIMELINE_STEP_S,
-                f"{sum(point['frame_count'] for point in group) / TIMELINE_STEP_S:,.0f}",
-                *(
-                    format_quantiles((point[f"added_delay_{name}_ms"] for point in group), [share])
-                    for name, share in (("p50", 0.5), ("p99", 0.5), ("max", 1))
-                ),
-                format_quantiles(chain_delays[step], (0.5, 0.99, 1)),
-                format_quantiles(rate * 8e-6 for rate in compute_step_rates(machines, step, "sent_bytes")),
-                format_quantiles(compute_step_rates(machines, step, "segment_count")),
-            )
-            for step, group in sorted(points.items())
-        ],
-    )
-
-
 def print_audit(report: Record, machines: list[Record]) -> bool:
     results = [result for machine in machines for result in machine["audit_results"]]
     if not results:
@@ -360,7 +329,9 @@ def print_audit(report: Record, machines: list[Record]) -> bool:
     )
 
 
-def print_report(program: str, directories: list[Path], report_path: Path) -> bool:
+def print_report(
+    program: str, directories: list[Path], report_path: Path, zone_cut_s: list[float] | None = None
+) -> bool:
     """Returns whether the run has passed."""
     machines = [read_machine(directory) for directory in directories]
     errors = [f"machine {machine['index']}: {error}" for machine in machines for error in machine["errors"]]
@@ -372,13 +343,30 @@ def print_report(program: str, directories: list[Path], report_path: Path) -> bo
         end="\n\n",
     )
     report = merge_records(program, scenario_text, directories, report_path)
+    print(f"```\n{report['summary']}```\n")
     is_durable = print_audit(report, machines)
-    print_delays(report, machines, tomllib.loads(scenario_text))
+    scenario = tomllib.loads(scenario_text)
+    print_delays(report, machines, scenario)
+    print_gaps(report)
     print_phases(report, machines)
     print_hops(machines)
     print_usage(machines)
     print_timeline(machines)
-    return bool(report["passed"]) and is_durable and not errors
+    print_traffic(machines)
+    has_recovered = zone_cut_s is None or print_recovery(machines, scenario["warmup_s"], *zone_cut_s)
+    if any(machine["is_audience_only"] for machine in machines):
+        print_load_groups(program, scenario_text, machines)
+    return bool(report["passed"]) and is_durable and has_recovered and not errors
+
+
+def add_zone_cut_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--zone-cut",
+        type=float,
+        nargs=2,
+        metavar=("FROM_S", "TO_S"),
+        help="when you have cut off a zone; the p99 must recover within 5 s of its return",
+    )
 
 
 if __name__ == "__main__":
@@ -387,6 +375,8 @@ if __name__ == "__main__":
     parser.add_argument(
         "--report", type=Path, required=True, help="writes the benchmark's report to this JSON file"
     )
+    add_zone_cut_option(parser)
     parser.add_argument("directories", type=Path, nargs="+")
     arguments = parser.parse_args()
-    sys.exit(0 if print_report(arguments.program, arguments.directories, arguments.report) else 1)
+    has_passed = print_report(arguments.program, arguments.directories, arguments.report, arguments.zone_cut)
+    sys.exit(0 if has_passed else 1)

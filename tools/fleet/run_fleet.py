@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from fleet_plan import NODE_START_S, FleetPlan, add_run_options, extract_archive
-from report_run import print_report
+from report_run import add_zone_cut_option, print_report
 
 LAUNCH_TIME_S = 8
 
@@ -36,6 +36,7 @@ def main() -> None:
     own_parser.add_argument(
         "--output-directory", type=Path, required=True, help="a new directory for the machines' records"
     )
+    add_zone_cut_option(own_parser)
     parser = argparse.ArgumentParser(description=__doc__, parents=[own_parser], allow_abbrev=False)
     add_run_options(parser)
     options = parser.parse_args()
@@ -59,7 +60,8 @@ def main() -> None:
         ]
     for task in tasks:
         task.result()
-    sys.exit(0 if print_report(options.program, directories, options.output_directory / "report.json") else 1)
+    report_path = options.output_directory / "report.json"
+    sys.exit(0 if print_report(options.program, directories, report_path, options.zone_cut) else 1)
 
 
 if __name__ == "__main__":

@@ -23,18 +23,22 @@ from fleet_plan import (
 from machine_meter import measure_machine
 from node_runner import NodeRunner
 from shared_clock import measure_offsets, read_clock_us, serve_clock
+from status_sampler import sample_statuses
 from trace_exchange import check_partition, serve_partitions
 
 MAX_LOG_BYTES = 4_000_000
 
 
 def run_shard(plan: FleetPlan, shard_index: int, work_directory: Path, process_ids: dict[str, int]) -> None:
+    publisher_shard_count = (plan.load_machine_count - plan.audience_machine_count) * SHARDS_PER_MACHINE
     options = {
         "coordinators": plan.coordinators,
         "start-time": plan.options.start_time,
         "credentials": plan.options.credentials,
         "shard-index": shard_index,
         "shard-count": plan.load_machine_count * SHARDS_PER_MACHINE,
+        "publisher-shard-count": publisher_shard_count,
+        "first-audience-shard": publisher_shard_count if plan.audience_machine_count else 0,
         **{kind: work_directory / f"{kind}-{shard_index}.json" for kind in ("record", "timeline", "frames")},
         "trace-directory": work_directory / "traces" if plan.options.audit else None,
         "trace-partition-count": plan.load_machine_count,
@@ -68,6 +72,7 @@ def run_relay_chain(plan: FleetPlan, work_directory: Path) -> None:
             f"--data-machine-count={plan.data_machine_count}",
             f"--start-time={options.start_time}",
             f"--duration-s={plan.duration_s}",
+            f"--flow-count={plan.chain_flow_count}",
             f"--output={work_directory / 'chain.json'}",
         ],
         check=True,
@@ -85,10 +90,12 @@ def run_machine(plan: FleetPlan, work_directory: Path) -> dict[str, Any]:
     process_ids: dict[str, int] = {}
     runners = [NodeRunner(plan, slot, work_directory, process_ids) for slot in plan.list_slots(options.index)]
     origin_us = read_clock_us() - round(1e6 * plan.get_time())
-    with ThreadPoolExecutor(len(runners) + SHARDS_PER_MACHINE + 3) as pool:
+    with ThreadPoolExecutor(len(runners) + SHARDS_PER_MACHINE + 4) as pool:
         clock = pool.submit(measure_offsets, plan)
         usage = pool.submit(measure_machine, plan, process_ids)
+        statuses = pool.submit(sample_statuses, plan, runners)
         tasks: list[Future[Any]] = [
+            statuses,
             pool.submit(run_relay_chain, plan, work_directory),
             *(pool.submit(runner.run) for runner in runners),
             *(
@@ -108,7 +115,9 @@ def run_machine(plan: FleetPlan, work_directory: Path) -> dict[str, Any]:
         "origin_us": origin_us,
         "clock": clock.result(),
         "has_tls": not options.insecure,
+        "is_audience_only": options.index >= plan.machine_count - plan.audience_machine_count,
         **usage.result(),
+        "statuses_by_step": {} if statuses.exception() else statuses.result(),
         "audit_results": audit_results,
         "faults": [fault for runner in runners for fault in runner.faults],
         "errors": [

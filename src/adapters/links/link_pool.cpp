@@ -22,6 +22,8 @@ constexpr size_t max_handshake_body_size = 4096;
 constexpr size_t max_unidentified_connection_count = 4096;
 /// Each peer opens one or two.
 constexpr size_t max_accepted_connection_count = 16'384;
+/// Above every type of this protocol version.
+constexpr size_t counted_message_type_count = 600;
 
 /// Throws CodedProtocolError if `link` must not accept `hello`.
 void validate_hello(const ManagedLink& link, const Hello& hello, NodeId self) {
@@ -156,7 +158,7 @@ class LinkPool::Impl {
     return link;
   }
 
-  /// Returns the role's JSON object with the members "false_alarm_count", "links" and "process" added.
+  /// Returns the role's JSON object with the members of the links and the process added.
   std::string get_status(const StatusRequest& request) const {
     std::string json = handlers_.on_status ? handlers_.on_status(request) : "{}";
     const std::string process = runtime_.get_process_status();
@@ -170,8 +172,16 @@ class LinkPool::Impl {
       links.push_back(fmt::format(R"({{"link_id":{},"peer_id":{},"received_bytes":{}}})", to_integer(id),
                                   to_integer(link->get_peer()), link->received_size));
     }
-    return json.insert(json.size() - 1, fmt::format(R"(,"false_alarm_count":{},"links":[{}],"process":{})",
-                                                    false_alarm_count_, fmt::join(links, ","), process));
+    std::vector<std::string> sizes;
+    for (size_t type = 0; type < received_sizes_.size(); ++type) {
+      if (received_sizes_[type] != 0) sizes.push_back(fmt::format(R"("{}":{})", type, received_sizes_[type]));
+    }
+    return json.insert(
+        json.size() - 1,
+        fmt::format(R"(,"false_alarm_count":{},"network_delay_us":{},"received_bytes_by_type":{{{}}},)"
+                    R"("links":[{}],"process":{})",
+                    false_alarm_count_, network_.get_network_delay().count(), fmt::join(sizes, ","),
+                    fmt::join(links, ","), process));
   }
 
   void connect(ManagedLink& link) {
@@ -246,6 +256,8 @@ class LinkPool::Impl {
     }
     if (!link.is_identified) return handle_first_frame(link, frame);
     link.received_size += frame_header_size + frame.body.size();
+    if (frame.type < received_sizes_.size())
+      received_sizes_[frame.type] += frame_header_size + frame.body.size();
     if (!link.peer_.is_urgent) {
       record_arrival(link, runtime_.get_observed_time());
       detector_.record_message(link, frame.type);
@@ -485,6 +497,8 @@ class LinkPool::Impl {
   size_t unidentified_count_ = 0;
   /// Suspicions that ended before the failure timeout.
   uint64_t false_alarm_count_ = 0;
+  /// By message type.
+  std::vector<uint64_t> received_sizes_ = std::vector<uint64_t>(counted_message_type_count);
   /// Ordered, so that a simulation replays exactly.
   std::map<LinkId, std::unique_ptr<ManagedLink>> links_;
   absl::flat_hash_map<LinkId, ManagedLink*> links_by_id_;

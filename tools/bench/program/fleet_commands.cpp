@@ -19,6 +19,7 @@ using nlohmann::json;
 struct FleetFlags {
   std::vector<std::string> addresses;
   std::string credentials_directory;
+  bool omits_frame_samples = false;
   std::filesystem::path data_directory;
   bench::TraceOptions trace;
   std::vector<std::filesystem::path> trace_directories;
@@ -28,7 +29,8 @@ void print_statuses(const FleetFlags& flags) {
   EventLoopOptions loop_options;
   if (!flags.credentials_directory.empty())
     loop_options.tls = Credentials(flags.credentials_directory).make_tls_context(TlsUsage::peer);
-  std::cout << json(bench::query_addresses(loop_options, flags.addresses, {.has_frame_samples = true}))
+  std::cout << json(bench::query_addresses(loop_options, flags.addresses,
+                                           {.has_frame_samples = !flags.omits_frame_samples}))
             << '\n';
 }
 
@@ -79,6 +81,7 @@ void add_fleet_commands(CLI::App& app) {
   CLI::App* status = add_command(bench_status_command, print_statuses);
   status->add_option("addresses", flags->addresses, "Peer addresses")->required();
   status->add_option("--credentials", flags->credentials_directory, "Uses TLS");
+  status->add_flag("--no-frame-samples", flags->omits_frame_samples, "Omits the sampled frame times");
 
   CLI::App* trace = add_command(bench_trace_command, trace_syncs);
   trace->footer("Prints the command that must start the merger, and ends when its input is closed.");
