@@ -144,6 +144,8 @@ struct MergerLag {
   bool lacks_disk_bandwidth = false;
   /// The merger lags so much that its heartbeats are late. Only then do other mergers delay their elections.
   bool is_overrunning = false;
+  /// Only pauses, such as steal time, make the loop lag, and fewer channels would not shorten them.
+  bool has_idle_time = false;
 
   bool operator==(const MergerLag&) const = default;
 };
