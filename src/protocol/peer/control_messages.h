@@ -167,14 +167,6 @@ struct ChannelConfigNotice {
   ChannelConfig config;
 };
 
-/// Asks a merger for a snapshot of its cached view, which the configurations that it has precede. A merger
-/// whose view is older than `min_version`, or of another cluster, does not answer.
-struct FetchView {
-  static constexpr MessageType type = 204;
-  ViewVersion min_version;
-  bool omits_channels = false;
-};
-
 struct OpenChannel {
   static constexpr MessageType type = 210;
   uint64_t serial = 0;

@@ -10,7 +10,7 @@ inline constexpr uint32_t max_list_page_size = 1000;
 
 /// Selects a page of a list that is ordered by name. Empty fields select everything.
 struct ListQuery {
-  static constexpr size_t base_field_count = 6;
+  static constexpr size_t base_field_count = 8;
   /// The page starts after this name.
   std::string cursor;
   uint32_t max_count = 100;
@@ -20,11 +20,14 @@ struct ListQuery {
   std::string pipeline;
   /// Only for channels.
   std::string condition;
+  /// Only for nodes.
+  std::string role;
+  std::string zone;
 
   bool operator==(const ListQuery&) const = default;
 };
 
-enum class ResourceKind : uint8_t { show, channel, pipeline, recording };
+enum class ResourceKind : uint8_t { show, channel, pipeline, recording, node };
 /// `patch` applies a JSON merge patch.
 enum class ResourceMethod : uint8_t { get, list, put, patch, remove };
 
