@@ -31,6 +31,7 @@ class Viewer::Impl {
                          [this] {
                            lag_.add_heartbeat();
                            connection_.set_lag_allowance(lag_.get_allowance());
+                           if (handlers_.on_heartbeat) handlers_.on_heartbeat();
                          },
                      .on_suspicion = [this] { lag_.add_suspicion(); }},
                     ReconnectingConnection::ClientKind::viewer) {}
@@ -59,6 +60,7 @@ class Viewer::Impl {
                      .redirect_count = redirect_count,
                      .rendition = options_.is_adaptive ? std::optional(decoder_rendition_) : std::nullopt,
                      .last_timestamps = options_.last_timestamps});
+    if (handlers_.on_request) handlers_.on_request(server.get_address());
   }
 
   // Each path calls the application last, because a handler may destroy the viewer.

@@ -46,6 +46,10 @@ class Viewer {
     std::function<void(const BundlesSkipped& skipped)> on_skip;
     /// A takeover has found no copy of these units. It precedes the first bundle after their start.
     std::function<void(const UnitsLost& loss)> on_loss;
+    /// For diagnostics: each request, also that of a hedge, and each heartbeat of the current edge, which has
+    /// nothing else to send. These two must not call or destroy the viewer.
+    std::function<void(const std::string& address)> on_request;
+    std::function<void()> on_heartbeat;
   };
 
   Viewer(Runtime& runtime, ViewerOptions options, Handlers handlers);

@@ -104,27 +104,28 @@ void AudienceViewer::start_session() {
   const ChannelModel& channel = plan.channels[*channel_index];
   const size_t language = picker_.pick_language(random_, channel);
   session_.emplace(context_.recorder, channel, language, get_viewer_kind(group), now);
-  session_->viewer = std::make_unique<Viewer>(
-      get_viewer_runtime(),
-      ViewerOptions{.addresses = get_edge_addresses(),
-                    .channel = channel.get_name(),
-                    .language = channel.get_group().languages[language],
-                    .wait_for_channel = true,
-                    .is_adaptive = group.is_adaptive()},
-      Viewer::Handlers{
-          .on_accepted = std::bind_front(&AudienceViewer::handle_accepted, this),
-          .on_bundle =
-              [this](const Bundle& bundle) {
-                session_->channel.visit_renumbered(bundle,
-                                                   std::bind_front(&AudienceViewer::handle_bundle, this));
-              },
-          .on_interrupted = [this](const Error& cause) { session_->meter.handle_error(cause, false); },
-          .on_finished = std::bind_front(&AudienceViewer::handle_finished, this),
-          .on_suspension =
-              [this](const ChannelSuspension& suspension) {
-                session_->meter.handle_suspension(!suspension.reason.empty(), context_.clock.now());
-              },
-          .on_skip = [this](const BundlesSkipped& skipped) { session_->renditions->handle_skip(skipped); }});
+  Viewer::Handlers handlers{
+      .on_accepted = std::bind_front(&AudienceViewer::handle_accepted, this),
+      .on_bundle =
+          [this](const Bundle& bundle) {
+            session_->channel.visit_renumbered(bundle, std::bind_front(&AudienceViewer::handle_bundle, this));
+          },
+      .on_interrupted = [this](const Error& cause) { session_->meter.handle_error(cause, false); },
+      .on_finished = std::bind_front(&AudienceViewer::handle_finished, this),
+      .on_suspension =
+          [this](const ChannelSuspension& suspension) {
+            session_->meter.handle_suspension(!suspension.reason.empty(), context_.clock.now());
+          },
+      .on_skip = [this](const BundlesSkipped& skipped) { session_->renditions->handle_skip(skipped); }};
+  session_->viewer =
+      std::make_unique<Viewer>(get_viewer_runtime(),
+                               ViewerOptions{.addresses = get_edge_addresses(),
+                                             .channel = channel.get_name(),
+                                             .language = channel.get_group().languages[language],
+                                             .wait_for_channel = true,
+                                             .is_adaptive = group.is_adaptive()},
+                               session_->meter.get_trace().wrap_handlers(
+                                   std::move(handlers), [this] { return context_.clock.now(); }));
 
   Duration end_time = group.stop.value_or(unbounded_time);
   if (group.mean_session) {

@@ -200,7 +200,7 @@ void ChannelLoad::start_viewer(size_t language_index) {
                     .cursor = Cursor{incarnation_, 0},
                     .pin_incarnation = true,
                     .wait_for_channel = true},
-      std::move(handlers)));
+      verifier.get_trace().wrap_handlers(std::move(handlers), [this] { return context_.clock.now(); })));
 }
 
 void ChannelLoad::handle_viewer_end() {

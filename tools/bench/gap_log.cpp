@@ -5,15 +5,22 @@
 
 namespace tracksplit::bench {
 
-void GapLog::add(uint32_t channel_index, Duration start, Duration length, const std::string& edge) {
-  if (length < min_listed_length) return raise_maximum(longest_unlisted, length);
+Gap* GapLog::add(uint32_t channel_index, Duration start, Duration length, const std::string& edge) {
+  if (length < min_listed_length) {
+    raise_maximum(longest_unlisted, length);
+    return nullptr;
+  }
   Gap& gap = gaps[{channel_index, start / 1s}];
-  if (length > gap.length) gap = {channel_index, start, length, edge};
+  if (length <= gap.length) return nullptr;
+  gap = {channel_index, start, length, edge};
+  return &gap;
 }
 
 void GapLog::merge(const GapLog& other) {
   raise_maximum(longest_unlisted, other.longest_unlisted);
-  for (const auto& [key, gap] : other.gaps) add(gap.channel_index, gap.start, gap.length, gap.edge);
+  for (const auto& [key, gap] : other.gaps) {
+    if (Gap* entry = add(gap.channel_index, gap.start, gap.length, gap.edge)) *entry = gap;
+  }
 }
 
 DoubleFailureSummary summarize_double_failures(const GapLog& log,

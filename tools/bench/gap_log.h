@@ -17,6 +17,11 @@ struct Gap {
   Duration length{};
   /// The address of the edge that ended it.
   std::string edge;
+  /// That of the edge before it; empty for a join.
+  std::string previous_edge;
+  /// See ViewerTrace.
+  std::string events;
+  uint32_t shard_index = 0;
 };
 
 /// A merger that stayed away for long enough to be replaced as a leader.
@@ -36,7 +41,8 @@ struct GapLog {
     auto operator<=>(const Key&) const = default;
   };
 
-  void add(uint32_t channel_index, Duration start, Duration length, const std::string& edge);
+  /// Returns the new entry, or null if the gap is not listed.
+  Gap* add(uint32_t channel_index, Duration start, Duration length, const std::string& edge);
   void merge(const GapLog& other);
 
   /// Shorter gaps occur in every second, so only their maximum is kept.

@@ -38,6 +38,7 @@ void Measurements::merge(const Measurements& other) {
     stalled_channel_delays[index].merge(histogram);
   adaptation.merge(other.adaptation);
   gaps.merge(other.gaps);
+  joins.merge(other.joins);
   sampled_frames.insert(sampled_frames.end(), other.sampled_frames.begin(), other.sampled_frames.end());
   for (const auto& [edge, frames] : other.edge_frames) {
     edge_frames[edge].total_count += frames.total_count;

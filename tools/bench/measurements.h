@@ -104,6 +104,8 @@ struct Measurements {
 
   AdaptationCounts adaptation;
   GapLog gaps;
+  /// The waits of the audience for its first frames.
+  GapLog joins;
   /// Not a part of a shard's record.
   std::vector<FrameDelivery> sampled_frames;
   /// By the edge's address.

@@ -27,6 +27,7 @@ class OutputVerifier {
   void handle_end(size_t incarnation_index);
   void handle_fault(const std::shared_ptr<const FaultNotice>& notice);
   void close(Duration now);
+  ViewerTrace& get_trace() { return meter_.get_trace(); }
 
  private:
   struct Incarnation {

@@ -8,7 +8,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr int record_version = 4;
+constexpr int record_version = 5;
 
 template <class Value>
 concept Optional = std::is_same_v<Value, std::optional<typename Value::value_type>>;

@@ -56,6 +56,9 @@ class ShardRun {
     if (is_monitor()) hooks.sample_usage = [this](UsageSample& sample) { sample_usage(sample); };
     record.usage = drive_load(plan_, *load_, clock_, options_.run, hooks);
     record.measurements = load_->finish();
+    for (GapLog* log : {&record.measurements.gaps, &record.measurements.joins}) {
+      for (auto& [key, gap] : log->gaps) gap.shard_index = options_.shard.index;
+    }
     record.merger_failures = merger_watch_.get_failures();
     store_histories(load_->get_history_summaries(), record);
 

@@ -1,5 +1,7 @@
 #include "bench/tail_report.h"
 
+#include <ranges>
+
 #include "bench/report_metrics.h"
 
 namespace tracksplit::bench {
@@ -38,6 +40,21 @@ void add_late_frames(Json& report, const RunRecord& record) {
   report["late_frames_by_edge"] = keep_largest(std::move(rows), "share");
 }
 
+Json describe_longest_gaps(const std::vector<Gap>& gaps) {
+  std::vector<Json> rows;
+  rows.reserve(gaps.size());
+  for (const Gap& gap : gaps) {
+    rows.push_back({{"channel", get_channel_name(gap.channel_index)},
+                    {"time_s", round_metric(to_seconds(gap.start))},
+                    {"gap_ms", to_metric(gap.length)},
+                    {"shard", gap.shard_index},
+                    {"previous_edge", gap.previous_edge},
+                    {"edge", gap.edge},
+                    {"events", gap.events}});
+  }
+  return keep_largest(std::move(rows), "gap_ms");
+}
+
 void add_gaps(Json& report, const RunRecord& record) {
   const GapLog& log = record.measurements.gaps;
   const DoubleFailureSummary summary = summarize_double_failures(log, record.merger_failures);
@@ -51,15 +68,9 @@ void add_gaps(Json& report, const RunRecord& record) {
   }
   report["single_failure_added_delay_p99_ms"] = get_percentile(delay, 0.99);
   report["single_failure_added_delay_p999_ms"] = get_percentile(delay, 0.999);
-  std::vector<Json> rows;
-  rows.reserve(summary.other_gaps.size());
-  for (const Gap& gap : summary.other_gaps) {
-    rows.push_back({{"channel", get_channel_name(gap.channel_index)},
-                    {"time_s", round_metric(to_seconds(gap.start))},
-                    {"gap_ms", to_metric(gap.length)},
-                    {"edge", gap.edge}});
-  }
-  report["longest_gaps"] = keep_largest(std::move(rows), "gap_ms");
+  report["longest_gaps"] = describe_longest_gaps(summary.other_gaps);
+  const auto joins = std::views::values(record.measurements.joins.gaps);
+  report["slowest_joins"] = describe_longest_gaps({joins.begin(), joins.end()});
 }
 
 Json describe_shard(const ShardSummary& shard, const Scenario& scenario) {

@@ -69,12 +69,15 @@ std::optional<Duration> ViewerMeter::handle_bundle(const Bundle& bundle, Duratio
     if (kind_ == ViewerKind::audience) {
       const bool is_warmup = connect_time_ < recorder_.plan.scenario.warmup;
       (is_warmup ? measurements.warmup_join_delay : measurements.join_delay).add(now - connect_time_);
+      log_gap(measurements.joins, connect_time_, now - connect_time_);
     }
   } else {
     if (has_frame) record_arrival(Source::video, now);
     if (!bundle.audio.packets.empty()) record_arrival(Source::audio, now);
   }
   if (!has_frame) return std::nullopt;
+  trace_.clear();
+  if (frame_edge_address_ != edge_address_) frame_edge_address_ = edge_address_;
   if (std::exchange(is_refused_, false)) admission_time_ = now;
 
   const uint64_t sequence = bundle.video.frames.back().unit.sequence;
@@ -104,8 +107,15 @@ void ViewerMeter::record_arrival(Source source, Duration now) {
   if (is_suspended_) return;
   const Duration length = recorder_.cluster.get_sending_time(channel_, gap);
   recorder_.record_gap(gap.start, now, length);
-  recorder_.measurements.gaps.add(channel_.get_index(), gap.start, length, edge_address_);
+  log_gap(recorder_.measurements.gaps, gap.start, length);
   if (!is_refused_) stalls_.check_gap(source, gap);
+}
+
+void ViewerMeter::log_gap(GapLog& log, Duration start, Duration length) {
+  if (Gap* gap = log.add(channel_.get_index(), start, length, edge_address_)) {
+    gap->previous_edge = frame_edge_address_;
+    gap->events = trace_.format_events(start);
+  }
 }
 
 void ViewerMeter::handle_suspension(bool is_suspended, Duration now) {
@@ -138,6 +148,7 @@ void ViewerMeter::close(Duration now) {
     stalls_.check_join({connect_time_, now});
   if (kind_ == ViewerKind::audience && !first_frame_time_ && wait_time > 1s) {
     recorder_.measurements.join_delay.add(wait_time);
+    log_gap(recorder_.measurements.joins, connect_time_, wait_time);
   }
   last_arrival_times_ = {};
   first_frame_time_ = now;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "bench/stall_checker.h"
+#include "bench/viewer_trace.h"
 
 namespace tracksplit::bench {
 
@@ -12,8 +13,9 @@ class ViewerMeter {
   ViewerMeter(Recorder& recorder, const ChannelModel& channel, size_t language_index, ViewerKind kind,
               Duration connect_time);
 
-  /// Such as "channel-3/es".
   const std::string& get_edge_address() const { return edge_address_; }
+  ViewerTrace& get_trace() { return trace_; }
+  /// Such as "channel-3/es".
   const std::string& get_subject() const { return subject_; }
 
   void handle_accepted(const std::string& address);
@@ -33,6 +35,7 @@ class ViewerMeter {
 
  private:
   void record_arrival(Source source, Duration now);
+  void log_gap(GapLog& log, Duration start, Duration length);
   void set_connected(bool is_connected);
 
   Recorder& recorder_;
@@ -51,6 +54,9 @@ class ViewerMeter {
   bool is_refused_ = false;
   Duration admission_time_{};
   std::string edge_address_;
+  /// The edge of the last frame.
+  std::string frame_edge_address_;
+  ViewerTrace trace_;
   /// In the recorder's measurements; null before the first acceptance.
   EdgeFrames* edge_frames_ = nullptr;
   Duration edge_affected_until_{};
