@@ -27,6 +27,24 @@ TEST(TailReport, NamesTheChannelTimeAndEdgeOfAGap) {
   EXPECT_NEAR(report["late_frames_by_edge"][0]["count"].get<double>(), 14, 1);
 }
 
+TEST(ViewerTrace, ListsEventsAndTheLastHeartbeatOfEachRun) {
+  ViewerTrace trace;
+  Duration now = 1s;
+  size_t acceptance_count = 0;
+  const Viewer::Handlers handlers = trace.wrap_handlers(
+      {.on_accepted = [&](auto&&...) { ++acceptance_count; }}, [&] { return now += 10ms; });
+  handlers.on_request("dropped:1");
+  trace.clear();
+  handlers.on_heartbeat();
+  handlers.on_heartbeat();
+  handlers.on_interrupted({.message = "this edge is draining"});
+  handlers.on_request("b:1");
+  handlers.on_accepted({}, "b:1");
+  EXPECT_EQ(trace.format_events(1s),
+            "+30 last heartbeat; +40 this edge is draining; +50 request b:1; +60 accepted b:1");
+  EXPECT_EQ(acceptance_count, 1);
+}
+
 TEST(TailReport, PercentilesOfSingleFailuresLeaveOutTheStalledChannel) {
   VerifiedRun run;
   run.stall = {3s, 4s};

@@ -122,15 +122,17 @@ def print_load_groups(program: str, scenario_text: str, machines: list[Record]) 
             )
         print(f"**{title}, on {len(group)} machines.**\n")
         print_delays(report, group, tomllib.loads(scenario_text))
+        print_gaps(report)
         print_timeline(group)
 
 
 def print_gaps(report: Record) -> None:
-    gaps = (
-        f"{gap['gap_ms']:,.0f} ms at {gap['time_s']:.1f} s ({gap['channel']}, {gap['edge']})"
-        for gap in report["longest_gaps"]
-    )
-    print("The longest gaps:", ", ".join(gaps) or "none", end=".\n\n")
+    fields = ("gap_ms", "time_s", "channel", "shard", "previous_edge", "events")
+    for title, key in (("Longest gaps", "longest_gaps"), ("Slowest joins", "slowest_joins")):
+        print_table(
+            (f"{title}, ms", "From, s", "Channel", "Load generator", "Edge before", "Events, ms"),
+            [[gap[field] for field in fields] for gap in report[key]],
+        )
 
 
 def print_phases(report: Record, machines: list[Record]) -> None:
