@@ -155,6 +155,7 @@ bool FeedPool::handle_frame(Link& link, const Frame& frame) {
         if (route->is_tracking_leader) leaders_.confirm_leader(message.stream.channel);
         if (!accept_generation(*route, message)) return;
         route->relay_accept_deadline.reset();
+        route->has_reached_leader = route->is_tracking_leader;
       }
       if constexpr (std::is_constructible_v<ReleaseGate::Part, Message>) {
         if (route->gate != nullptr && route->gate->is_closed()) return route->gate->hold_part(message);
@@ -298,6 +299,7 @@ void FeedPool::stop_following(Route& route) {
   route.probe.close(links_);
   close_subscription(route);
   if (std::exchange(route.is_tracking_leader, false)) leaders_.untrack_channel(route.feed->get_channel());
+  route.has_reached_leader = false;
   route.holders.reset();
   route.relay = route.awaited_relay = NodeId::none;
   route.relay_accept_deadline.reset();
@@ -518,11 +520,12 @@ FeedStatus FeedPool::compute_status(const Route& route) const {
   status.is_lost = channel->state == ChannelState::ended &&
                    list_remaining_holders(*channel, directory_.get_nodes()).empty();
   if (!status.is_lost && route.is_tracking_leader && feed.get_idle_time() >= timing.heartbeat_interval)
-    evaluate_outage(feed, status);
+    evaluate_outage(route, status);
   return status;
 }
 
-void FeedPool::evaluate_outage(const Feed& feed, FeedStatus& status) const {
+void FeedPool::evaluate_outage(const Route& route, FeedStatus& status) const {
+  const Feed& feed = *route.feed;
   ChannelOutage outage = leaders_.describe_outage(feed.get_channel(), feed.get_idle_time());
   const Timing& timing = links_.get_timing();
   // A false is_cut_off disconnects all viewers, so it waits for a slow election, or else for the
@@ -544,10 +547,13 @@ void FeedPool::evaluate_outage(const Feed& feed, FeedStatus& status) const {
   const bool may_be_replaced = !outage.is_coordinator_responsive &&
                                outage.stall_time >= 2 * timing.silence_timeout && !feed.get_range() &&
                                feed.get_suspension_reason().empty();
-  // The links of a new feed may still be connecting.
+  // The links of a new feed may still be connecting, and so may those of one that has just lost its relay.
+  // A false alarm there would make all edges and viewers below that relay reconnect.
+  Duration connect_time = timing.get_handshake_timeout();
+  if (feed.get_cache() != nullptr)
+    connect_time = !route.has_reached_leader && outage.has_responsive_link ? timing.get_reply_timeout() : 0us;
   status.may_be_cut_off =
-      (feed.get_cache() != nullptr || outage.stall_time >= timing.get_handshake_timeout()) &&
-      (outage.may_be_cut_off(timing) || may_be_replaced);
+      outage.stall_time >= connect_time && (outage.may_be_cut_off(timing) || may_be_replaced);
 }
 
 }  // namespace tracksplit

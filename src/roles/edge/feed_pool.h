@@ -73,6 +73,8 @@ class FeedPool {
     NodeId awaited_relay = NodeId::none;
     RelayProbe probe;
     bool is_tracking_leader = false;
+    /// A leader has accepted a subscription since then.
+    bool has_reached_leader = false;
     /// Set while the subscriptions go to these instead of a leader.
     std::optional<HolderSequence> holders;
     /// The open subscription, if `link` is set.
@@ -147,7 +149,7 @@ class FeedPool {
   /// The directory has a takeover that is later than the feed's subscription.
   bool has_missed_takeover(const Route& route) const;
   FeedStatus compute_status(const Route& route) const;
-  void evaluate_outage(const Feed& feed, FeedStatus& status) const;
+  void evaluate_outage(const Route& route, FeedStatus& status) const;
 
   Runtime& runtime_;
   DurationHistogram gaps_;

@@ -161,6 +161,21 @@ TEST_P(RelayTreeTest, ChildrenBypassAPausedRootAndReturnToIt) {
   expect_all_live(200ms);
 }
 
+TEST_P(RelayTreeTest, OnlyTheViewersOfAPausedRootMoveWhileItsChildrenConnectSlowly) {
+  NetworkOptions& network = simulation.get_network().get_options();
+  network.min_delay = network.max_delay = 25ms;
+  add_viewers(100);
+  // The links from the start of each feed to the mergers are closed by then.
+  simulation.run_for(8s);
+  EdgeNode& root = find_root();
+  const size_t subscription_count = count_merger_subscriptions();
+  root.host->pause();
+  simulation.run_for(1s);
+  EXPECT_EQ(count_edges_with("/counters/switch_advice_count"), 0);
+  EXPECT_LE(count_merger_subscriptions(), subscription_count + 3);
+  for (const Recording& recording : recordings) EXPECT_LT(recording.get_longest_gap(), 600ms);
+}
+
 TEST_P(RelayTreeTest, TreeIsRebuiltWithoutADeadRoot) {
   add_viewers(100);
   EdgeNode& root = find_root();
