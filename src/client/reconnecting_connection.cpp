@@ -69,7 +69,8 @@ void ReconnectingConnection::set_lag_allowance(Duration allowance) {
 void ReconnectingConnection::retry_connection(const Error& cause) {
   if (!hedges_.empty()) {
     promote_hedge(*hedges_.back());
-    if (kind_ == ClientKind::viewer && connection_->is_suspected()) schedule_hedge({});
+    if (kind_ == ClientKind::viewer && (connection_->is_suspected() || !cause.redirect.empty()))
+      start_hedge(cause.redirect);
     return;
   }
   close();
@@ -152,8 +153,8 @@ void ReconnectingConnection::advance_address() {
 void ReconnectingConnection::start_hedge(const std::string& redirect, Duration retry_after) {
   if (hedge_cause_ == HedgeCause::none) return;
   if (!redirect.empty() && redirect != address_ && !is_hedged(redirect) && !has_failed_recently(redirect) &&
-      hedged_addresses_.size() < max_hedge_count + max_redirect_count)
-    return open_hedge(redirect, hedged_addresses_.size() + 1);
+      hedge_redirect_count_ < max_redirect_count)
+    return open_hedge(redirect, ++hedge_redirect_count_);
   if (kind_ == ClientKind::viewer && (hedge_cause_ == HedgeCause::silence || connection_->is_suspected()))
     return schedule_hedge(retry_after);
   if (can_open_hedge() && retry_policy_.try_hedge(runtime_.now())) open_next_hedge();
@@ -163,15 +164,20 @@ void ReconnectingConnection::schedule_hedge(Duration retry_after) {
   if (hedge_timer_->is_running()) return;
   Duration min_delay{};
   if (choose_hedge_address() == nullptr) {
-    hedged_addresses_.clear();
+    start_hedge_round();
     is_first_round_ = false;
     min_delay = std::max(retry_after, min_round_interval);
   }
   hedge_timer_->start_at(retry_policy_.schedule_retry(runtime_.now(), runtime_.generate_random(), min_delay));
 }
 
+void ReconnectingConnection::start_hedge_round() {
+  hedged_addresses_.clear();
+  hedge_redirect_count_ = 0;
+}
+
 const std::string* ReconnectingConnection::choose_hedge_address() {
-  if (hedged_addresses_.size() >= max_hedge_count) return nullptr;
+  if (hedged_addresses_.size() >= max_hedge_count + hedge_redirect_count_) return nullptr;
   // The clients of one server often share an address list, and would otherwise all load the next server.
   const size_t first_index = runtime_.generate_random() % addresses_.size();
   for (const bool may_have_failed : {false, true}) {
@@ -196,8 +202,12 @@ bool ReconnectingConnection::can_open_hedge() const {
 }
 
 void ReconnectingConnection::open_next_hedge() {
-  if (const std::string* address = choose_hedge_address())
-    open_hedge(*address, accept_time_ ? redirect_counts::after_failure : redirect_count_);
+  const std::string* address = choose_hedge_address();
+  if (address == nullptr) return;
+  // Two attempts have not helped, and each redirect would take as long as a third.
+  if (kind_ == ClientKind::viewer && !(is_first_round_ && hedged_addresses_.empty()))
+    return open_hedge(*address, redirect_counts::declined);
+  open_hedge(*address, accept_time_ ? redirect_counts::after_failure : redirect_count_);
 }
 
 void ReconnectingConnection::open_hedge(const std::string& address, uint8_t redirect_count) {
@@ -227,7 +237,7 @@ void ReconnectingConnection::promote_hedge(const ServerConnection& hedge) {
 
 void ReconnectingConnection::stop_hedging() {
   hedge_cause_ = HedgeCause::none;
-  hedged_addresses_.clear();
+  start_hedge_round();
   is_first_round_ = true;
   hedge_timer_->cancel();
 }
@@ -243,17 +253,22 @@ void ReconnectingConnection::handle_frame(ServerConnection& server, const Frame&
     if (has_answer_ && frame.type == SwitchServer::type)
       return handle_hedge_refusal(server, {.redirect = decode<SwitchServer>(frame.body).redirect});
     if (frame.type == Error::type) {
-      // That another server is full is no reason to abandon an attempt that has no answer yet.
+      // That another edge is full or redirects is no reason to abandon an attempt that has no answer yet.
       const auto error = decode<Error>(frame.body);
-      if (has_answer_ || (kind_ == ClientKind::viewer && error.code == ErrorCode::capacity_exhausted))
+      const bool is_local = error.code == ErrorCode::capacity_exhausted || !error.redirect.empty();
+      if (has_answer_ || (kind_ == ClientKind::viewer && is_local))
         return handle_hedge_refusal(server, error);
     }
     promote_hedge(server);
   }
   if (!std::exchange(has_answer_, true) || hedge_cause_ == HedgeCause::silence) {
     failure_times_.erase(address_);
-    stop_hedging();
-    if (kind_ == ClientKind::viewer) hedges_.clear();
+    // After a refusal, a viewer continues with its hedges, which are ahead of any new connection.
+    if (kind_ != ClientKind::viewer) {
+      stop_hedging();
+    } else if (frame.type != Error::type) {
+      cancel_hedges();
+    }
   }
 
   if (frame.type == Heartbeat::type) {
@@ -262,7 +277,7 @@ void ReconnectingConnection::handle_frame(ServerConnection& server, const Frame&
   }
   if (frame.type == SwitchServer::type) {
     hedge_cause_ = HedgeCause::advice;
-    if (hedges_.empty()) hedged_addresses_.clear();
+    if (hedges_.empty()) start_hedge_round();
     return start_hedge(decode<SwitchServer>(frame.body).redirect);
   }
   if (frame.type != Error::type) return handlers_.on_frame(frame);

@@ -84,6 +84,7 @@ class ReconnectingConnection {
   void start_hedge(const std::string& redirect, Duration retry_after = {});
   /// For a viewer without a responsive connection, which hedges until it has one.
   void schedule_hedge(Duration retry_after);
+  void start_hedge_round();
   /// Returns null if the round has no further hedge.
   const std::string* choose_hedge_address();
   bool is_hedged(const std::string& address) const;
@@ -119,6 +120,8 @@ class ReconnectingConnection {
   std::vector<std::unique_ptr<ServerConnection>> hedges_;
   /// The address of each hedge of the current round. The first round starts when `hedge_cause_` is set.
   std::vector<std::string> hedged_addresses_;
+  /// Those of them that have followed a redirect.
+  uint8_t hedge_redirect_count_ = 0;
   bool is_first_round_ = true;
   std::unique_ptr<Timer> hedge_timer_;
   bool has_answer_ = false;

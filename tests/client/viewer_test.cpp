@@ -51,7 +51,7 @@ struct ScriptedEdge {
 
 class ViewerTest : public testing::Test {
  protected:
-  void start_viewer(ViewerOptions options = {.addresses = {"first:1", "second:1"}}) {
+  void start_viewer(ViewerOptions options = {.addresses = {"first:1", "second:1"}}, Duration duration = 3s) {
     viewer.emplace(host, std::move(options),
                    Viewer::Handlers{
                        .on_bundle = [this](const Bundle& bundle) { indexes.push_back(bundle.index); },
@@ -62,7 +62,7 @@ class ViewerTest : public testing::Test {
                              viewer.reset();
                            },
                        .on_suspension = [this](const auto& message) { reasons.push_back(message.reason); }});
-    simulation.run_for(3s);
+    simulation.run_for(duration);
   }
 
   /// Sends `frame_count` frames of 30 ms from the first edge, one per `interval`, and no heartbeats.
@@ -147,6 +147,57 @@ TEST_F(ViewerTest, KeepsAnEarlierAttemptThatAnswersFirst) {
   simulation.run_for(5ms);
   EXPECT_THAT(indexes, ElementsAre(10, 11, 12, 13));
   EXPECT_EQ(second.requests.size(), 1);
+}
+
+TEST_F(ViewerTest, RedirectOfOneSlowAttemptDoesNotCloseTheOther) {
+  ScriptedEdge third{simulation, "third"};
+  third.host.pause();
+  for (const auto& [redirecting, serving] : {std::pair(&first, &second), std::pair(&second, &first)}) {
+    redirecting->refuse_with({.code = ErrorCode::unavailable, .redirect = "third:1"});
+    serving->on_request = std::bind_front(&ScriptedEdge::send_bundles, serving);
+    first.sends_heartbeats = second.sends_heartbeats = false;
+    first.host.pause();
+    second.host.pause();
+    indexes.clear();
+    start_viewer({.addresses = {"first:1", "second:1"}}, 250ms);
+    redirecting->host.resume();
+    simulation.run_for(20ms);
+    serving->host.resume();
+    simulation.run_for(5ms);
+    EXPECT_THAT(indexes, ElementsAre(10, 11));
+    viewer.reset();
+    simulation.run_for(5ms);
+  }
+}
+
+TEST_F(ViewerTest, OnlyTheFirstHedgeAcceptsRedirects) {
+  ScriptedEdge third{simulation, "third"};
+  for (ScriptedEdge* edge : {&first, &second, &third}) {
+    edge->sends_heartbeats = false;
+    edge->on_request = [](const WatchRequest&) {};
+  }
+  start_viewer({.addresses = {"first:1", "second:1", "third:1"}}, 550ms);
+  EXPECT_THAT((std::array{second.requests.at(0).redirect_count, third.requests.at(0).redirect_count}),
+              testing::UnorderedElementsAre(0, redirect_counts::declined));
+}
+
+TEST_F(ViewerTest, RedirectsDoNotUseUpTheHedgesOfARound) {
+  start_viewer({.addresses = {"first:1", "second:1"}});
+  ScriptedEdge third{simulation, "third"};
+  ScriptedEdge fourth{simulation, "fourth"};
+  ScriptedEdge fifth{simulation, "fifth"};
+  ScriptedEdge sixth{simulation, "sixth"};
+  second.on_request = [&](const WatchRequest&) {
+    second.connection->send(Error{.code = ErrorCode::unavailable, .redirect = "third:1"});
+    viewer->set_addresses({"first:1", "sixth:1"});
+  };
+  third.refuse_with({.code = ErrorCode::unavailable, .redirect = "fourth:1"});
+  fourth.refuse_with({.code = ErrorCode::unavailable, .redirect = "fifth:1"});
+  fifth.refuse_with({.code = ErrorCode::unavailable});
+  first.host.pause();
+  simulation.run_for(200ms);
+  EXPECT_EQ(fifth.requests.size(), 1);
+  EXPECT_THAT(indexes, ElementsAre(10, 11, 12, 13));
 }
 
 TEST_F(ViewerTest, HeartbeatsAloneCauseNoHedge) {
