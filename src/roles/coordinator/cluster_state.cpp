@@ -218,6 +218,7 @@ void ClusterState::set_placement(ChannelId id, std::vector<NodeId> replicas, std
   TRACKSPLIT_CHECK(!replicas.empty() && replicas.size() <= replication_factor);
   for (const NodeId merger : replicas)
     TRACKSPLIT_CHECK(std::ranges::count(replicas, merger) == 1 && !contains_node(retiring, merger));
+  get_status(id).are_voters_settled &= std::ranges::is_permutation(replicas, channel.replicas);
   channel.replicas = std::move(replicas);
   channel.retiring = std::move(retiring);
   ++channel.placement_version;

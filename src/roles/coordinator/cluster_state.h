@@ -99,6 +99,8 @@ struct ChannelStatus {
   NodeId lagging_voter = NodeId::none;
   Instant lagging_since;
   std::vector<NodeId> backfilling_voters;
+  /// A leader has committed the replicas as its voters. A change of their order does not clear this.
+  bool are_voters_settled = false;
   Instant state_time;
   /// For how long since its end viewers could not read all of the output. The retention does not count it.
   Duration unavailable_time{};

@@ -67,6 +67,7 @@ void ReplicaMover::handle_report(NodeId leader, const ChannelReport& report) {
   if (channel.state == ChannelState::starting || is_takeover_pending(channel)) return;
   ChannelStatus& status = state_.get_status(channel.id);
   status.settled_placement_version = report.settled_placement_version;
+  status.are_voters_settled |= report.settled_placement_version == channel.placement_version;
   status.complete_voter_count = report.complete_voter_count;
   status.backfilling_voters = report.backfilling_voters;
   if (std::exchange(status.lagging_voter, report.lagging_voter) != report.lagging_voter)

@@ -42,7 +42,7 @@ class OutageDiagnosis {
       : state_(state), probe_(probe), channel_(channel), outage_(outage), now_(now) {
     // While a member changes, the log may still need a majority of the former voters.
     if (!channel.retiring.empty() && !is_takeover_pending(channel) &&
-        state.get_status(channel.id).settled_placement_version != channel.placement_version) {
+        !state.get_status(channel.id).are_voters_settled) {
       std::vector<NodeId>& former_voters = voter_sets_.emplace_back(channel.replicas);
       former_voters.back() = channel.retiring.back();
     }

@@ -105,6 +105,22 @@ TEST_F(TakeoverPlannerTest, LogWithAMajorityIsNotTakenOver) {
   EXPECT_FALSE(report_stall({id}, 10s));
 }
 
+TEST_F(TakeoverPlannerTest, ReplacedVoterDoesNotCountAgainAfterAChangeOfTheLeader) {
+  start_with_channel(6);
+  // The replaced voter stays retiring while the history is copied.
+  edit_report_ = [](ChannelReport& report) { report.complete_voter_count = 1; };
+  kill_node(get_voter(2));
+  simulation_.run_for(5s);
+  ASSERT_THAT(get_entry(id).retiring, ElementsAre(old_voters[2]));
+  // The next leader has yet to commit the placement that prefers it.
+  edit_report_ = [](ChannelReport& report) {
+    report.complete_voter_count = 1;
+    report.settled_placement_version = 0;
+  };
+  kill_node(get_voter(0));
+  EXPECT_FALSE(report_stall({id}, 500ms));
+}
+
 TEST_F(TakeoverPlannerTest, ShortPauseOfAMajorityCausesNoTakeover) {
   start_with_channel(6);
   for (const size_t index : {0, 1}) get_voter(index).host.pause();
