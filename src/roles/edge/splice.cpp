@@ -88,8 +88,11 @@ bool Splice::starts_within(const BundleCache& cache, size_t output_index) const 
     if (!first.caption && !audio.captions.empty()) first.caption = audio.captions.front().unit.timestamp;
     if (first.frame && first.packet && first.caption) break;
   }
-  const auto is_received = [](std::optional<SourceTime> unit, std::optional<SourceTime> limit) {
-    return unit ? unit <= limit : !limit;
+  // The first bundles of a feed may lack a track. No earlier bundle has a unit after this time.
+  const auto first_time =
+      first.frame && first.packet ? std::min(first.frame, first.packet) : std::max(first.frame, first.packet);
+  const auto is_received = [&](std::optional<SourceTime> unit, std::optional<SourceTime> limit) {
+    return unit ? unit <= limit : !limit || (first_time && *first_time + max_skew <= limit);
   };
   return is_received(first.frame, limits_.frame) && is_received(first.packet, limits_.packet) &&
          is_received(first.caption, limits_.caption);

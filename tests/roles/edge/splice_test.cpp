@@ -155,6 +155,21 @@ TEST(Splice, FinishesIfNoCaptionFollows) {
   EXPECT_TRUE(output.is_finished());
 }
 
+TEST(Splice, SearchEndsAtAFirstBundleThatLacksATrack) {
+  BundleCache cache(10, 1, MediaFormat::synthetic);
+  const Bundle bundle = parse_bundle("K1000");
+  cache.add_video({.index = 10, .is_join_point = true, .body = {encode_to_bytes(bundle.video)}}, {}, {});
+  cache.add_audio({.index = 10, .body = {encode_to_bytes(bundle.audio)}});
+  const auto starts_within = [&](Duration packet_time, Duration caption_time) {
+    return Splice({SourceTime(2s), SourceTime(packet_time), SourceTime(caption_time)})
+        .starts_within(cache, 0);
+  };
+  EXPECT_TRUE(starts_within(2s, 1040ms));
+  // The previous frame may be paired with a later packet and its caption.
+  EXPECT_FALSE(starts_within(2s, 1020ms));
+  EXPECT_FALSE(starts_within(1020ms, 2s));
+}
+
 /// Returns 4 s of one source, with the keyframes and the caption lag of one encoding.
 std::vector<Bundle> generate_output(std::mt19937& random) {
   std::vector<Bundle> bundles;
