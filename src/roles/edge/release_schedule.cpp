@@ -31,8 +31,14 @@ void ReleaseSchedule::add_bundle(const BundleArrival& arrival, Instant now) {
   if (previous != nullptr) {
     // Pairing moves a bundle's timestamp by up to max_skew from that of its audio.
     const Duration step = arrival.timestamp - previous->arrival.timestamp;
-    const bool is_continuous = step <= previous->arrival.duration + 2 * max_skew;
-    item.media_time = previous->media_time + (is_continuous ? step : previous->arrival.duration);
+    // That can also hide the step between two sessions, which the packets still show.
+    const std::optional<SourceTime> previous_packet_time = previous->sources.audio.timestamp;
+    const bool has_audio_step =
+        arrival.units.audio && previous_packet_time &&
+        arrival.units.audio->timestamp - *previous_packet_time > arrival.duration + 2 * max_skew;
+    const bool is_continuous = step <= previous->arrival.duration + 2 * max_skew && !has_audio_step;
+    item.media_time =
+        previous->media_time + (is_continuous ? step : std::min(step, previous->arrival.duration));
   }
   for (const Source source : all_sources) {
     SourceItem& source_item = item.sources[source];

@@ -175,6 +175,21 @@ TEST(ReleaseSchedule, StallOfTheAudioDoesNotAdvanceALaggingFrameThatArrivesAfter
   EXPECT_EQ(schedule.get_release_time(2s / 40ms, 0), Instant(3s + video_lag + playout_delay));
 }
 
+TEST(ReleaseSchedule, StepBetweenSessionsIsNoCatchingUpIfPairingHidesIt) {
+  ReleaseSchedule schedule(0, playout_delay);
+  const auto add_bundle = [&](Duration time, Duration frame_time, Duration packet_time) {
+    BundleArrival arrival = make_arrival(Instant(time), frame_time, 60ms);
+    arrival.units.audio->timestamp = SourceTime(packet_time);
+    schedule.add_bundle(arrival, Instant(time));
+  };
+  add_bundle(0ms, 30ms, 0ms);
+  // The publisher pauses for 200 ms. Its successor then starts 100 ms after the end of that packet.
+  add_bundle(260ms, 90ms, 60ms);
+  add_bundle(320ms, 220ms, 220ms);
+  add_bundle(380ms, 280ms, 280ms);
+  EXPECT_GE(schedule.get_playout_time(1), Instant(260ms + playout_delay - max_skew));
+}
+
 TEST(ReleaseSchedule, OutputDelayAddsToThePlayoutDelay) {
   ReleaseSchedule schedule(7, 2s, {0s, 5s});
   schedule.add_bundle(make_arrival(Instant(10s), 0s, 20ms), Instant(10s));
