@@ -137,9 +137,11 @@ bool Takeover::is_earlier_member(NodeId node) const {
 
 // A cut without a running holder can lose units and history that a little more time would have saved.
 bool Takeover::is_answer_expected(NodeId node) const {
-  if (answers_.contains(node) || contains_node(generation_.silent_mergers, node)) return false;
+  if (answers_.contains(node)) return false;
   // On a congested link, the answer is queued behind the entries of other channels.
   if (environment_.is_responsive(node) && is_earlier_member(node)) return true;
+  // This comes second, because the coordinator also lists a running merger that has no session with it.
+  if (contains_node(generation_.silent_mergers, node)) return false;
   const PeerState peer = environment_.get_peer_state(node);
   const ReplicationTiming& timing = environment_.timing;
   return !has_elapsed(start_time_, peer.is_up && peer.can_reply ? timing.links.get_operation_timeout()

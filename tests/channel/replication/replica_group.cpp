@@ -138,7 +138,11 @@ std::string ReplicaGroup::run_command(const std::string& line) {
          replica.handle_ingest_seal(ingest, replica.get_term(), std::nullopt);
        }},
       {"pause", [&] { get_node().health = Health::paused; }},
-      {"resume", [&] { get_node().health = Health::running; }},
+      {"resume",
+       [&] {
+         get_node().health = Health::running;
+         get_node().is_silent = false;
+       }},
       {"inform", [&] { get_node().replica->set_placement(placement_); }},
       {"kill",
        [&] {
@@ -180,8 +184,9 @@ void ReplicaGroup::publish_generation(const std::vector<uint64_t>& voters) {
                              .ingest = ingest};
   for (const NodeId id : placement_.replicas)
     generation.voters.push_back({id, nodes_.at(id).environment.boot_id});
-  for (const auto& [id, node] : nodes_) {
-    if (node.health == Health::paused) generation.silent_mergers.push_back(id);
+  for (auto& [id, node] : nodes_) {
+    node.is_silent = node.health == Health::paused;
+    if (node.is_silent) generation.silent_mergers.push_back(id);
   }
   placement_.generations.push_back(generation);
   for (const NodeId id : placement_.replicas) {
@@ -200,7 +205,7 @@ void ReplicaGroup::add_replicas(const std::vector<uint64_t>& replicas) {
     Node& node = nodes_[id];
     const auto get_peer_state = [this, &node](NodeId peer) {
       return PeerState{.is_up = nodes_.at(peer).health != Health::killed,
-                       .is_suspected = node.suspected_peers.contains(peer),
+                       .is_suspected = node.suspected_peers.contains(peer) || nodes_.at(peer).is_silent,
                        .is_lost = lost_nodes_.contains(peer)};
     };
     const auto count_shared_domains = [this, id](NodeId peer) {

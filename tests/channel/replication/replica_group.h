@@ -40,6 +40,8 @@ class ReplicaGroup {
   struct Node {
     ReplicaEnvironment environment;
     Health health = Health::running;
+    /// It has been paused since before a takeover, so its peers suspect it.
+    bool is_silent = false;
     bool are_syncs_held = false;
     std::set<NodeId> suspected_peers;
     ReplicaState synced_state;

@@ -81,17 +81,16 @@ std::string describe_value(const Value& value) {
 
 void log_frame(const SimulatedRuntime& sender, const SimulatedRuntime&, const Frame& frame) {
   if (frame.type == Heartbeat::type || frame.type == IdleHeartbeat::type) return;
-  const bool is_known =
-      dispatch_frame<Error, PublishRequest, PublishAccepted, PublishAck, WatchRequest, WatchAccepted, Hello,
-                     RegisterNode, RedirectNode, DirectoryUpdate, OpenChannel, OpenChannelReply,
-                     ReportChannel, WatchLeader, LeaderNotice, CloseStream, OpenInput, InputUnit,
-                     InputProgress, SwitchServer, ReplayOffer, ReplayRequest, ReplayEnd, ReplayFinished,
-                     LogBehind, Subscribe, SubscribeAccepted, VideoPart, AudioPart, OutputEnded, OfferLease,
-                     ResumeLease, DetachLease, ReserveLease, LeaseAccepted, LeaseRefused, ReleaseLease, Work,
-                     WorkResult, Append, AppendReply, VoteRequest, VoteReply, TakeLeadership, RecoveryQuery,
-                     RecoveryAnswer, RecoveryFetch, RecoveryEntries>(frame, [&](const auto& message) {
-        spdlog::debug("from {}: {}{}", sender.get_name(), get_type_name(message), describe_value(message));
-      });
+  const bool is_known = dispatch_frame<
+      Error, PublishRequest, PublishAccepted, PublishAck, WatchRequest, WatchAccepted, Hello, RegisterNode,
+      RedirectNode, DirectoryUpdate, OpenChannel, OpenChannelReply, ReportChannel, WatchLeader, LeaderNotice,
+      CloseStream, OpenInput, InputUnit, InputProgress, SwitchServer, ReplayOffer, ReplayRequest, ReplayEnd,
+      ReplayFinished, LogBehind, Subscribe, SubscribeAccepted, VideoPart, AudioPart, OutputEnded, OfferLease,
+      ResumeLease, DetachLease, ReserveLease, LeaseAccepted, LeaseRefused, ReleaseLease, Work, WorkResult,
+      Append, AppendReply, VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer,
+      RecoveryFetch, RecoveryEntries, Seal, SealAnswer>(frame, [&](const auto& message) {
+    spdlog::debug("from {}: {}{}", sender.get_name(), get_type_name(message), describe_value(message));
+  });
   if (!is_known) spdlog::debug("from {}: type={} size={}", sender.get_name(), frame.type, frame.body.size());
 }
 
