@@ -12,7 +12,7 @@ void HolderTimer::time_last_write() {
   timed_write_ = last_write_;
   // A substitute's entries would wait in the same send queue, and lengthen it.
   timed_deadline_ = last_write_.time + mean_commit_time_ + 2 * last_write_.network_delay +
-                    std::max(2 * commit_time_deviation_, ReplicationTiming::min_holder_lateness);
+                    std::max(4 * commit_time_deviation_, ReplicationTiming::min_holder_lateness);
 }
 
 void HolderTimer::update(LogIndex held_index, LogIndex commit_index, Instant now) {

@@ -34,6 +34,15 @@ TEST_F(HolderTimerTest, HoldersAreLateTenMillisecondsAfterTheUsualCommit) {
   EXPECT_FALSE(run_write(5ms, 5ms));
 }
 
+TEST_F(HolderTimerTest, VaryingCommitsAllowFourDeviations) {
+  for (int round = 0; round < 50; ++round) {
+    run_write(15ms, 15ms);
+    run_write(5ms, 5ms);
+  }
+  EXPECT_FALSE(run_write(5ms, 28ms));
+  EXPECT_TRUE(run_write(5ms, 34ms));
+}
+
 TEST_F(HolderTimerTest, HolderThatIsSlowerThanItsSubstituteStaysLate) {
   run_writes(100, 5ms, 40ms);
   EXPECT_TRUE(timer.is_late());
