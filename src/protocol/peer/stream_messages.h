@@ -63,6 +63,8 @@ struct OpenInput {
   bool has_new_input = false;
   /// Opens nothing. The leader answers with channel_ended if the input has ended, or else invalid_request.
   bool is_probe = false;
+  /// This connection has been acknowledged for min_replay_duration, so the ingest's ring has those units.
+  bool has_full_ring = false;
 };
 
 /// Answers the OpenInput of a backup while another session is sending units. The ingest asks again.

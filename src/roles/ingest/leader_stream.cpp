@@ -34,8 +34,8 @@ void LeaderStream::open(Link& link, uint64_t serial) {
   key_.serial = serial;
   is_answered_ = false;
   history_->send_offer(link, key_, has_publisher_ring_);
-  link.send(
-      OpenInput{key_, session_, get_min_term(), is_backup_, std::exchange(has_new_input_, false), is_probe_});
+  link.send(OpenInput{key_, session_, get_min_term(), is_backup_, std::exchange(has_new_input_, false),
+                      is_probe_, has_full_ring_});
   deferred_units_.clear();
   window_.for_each([&](const Unit& unit) { deferred_units_.push_back(unit); });
   sent_end_ = history_->get_settled().end_sequence;
@@ -206,6 +206,8 @@ Duration LeaderStream::get_lateness() const {
 void LeaderStream::apply_progress(const InputProgress& message) {
   const PublishProgress& progress = message.progress;
   is_answered_ = true;
+  first_progress_time_ = std::min(first_progress_time_, runtime_.now());
+  has_full_ring_ = runtime_.now() - first_progress_time_ >= min_replay_duration;
   if (std::exchange(is_resumption_pending_, false))
     backlog_deadline_ = runtime_.now() + default_timing.get_reply_timeout();
   // From now on a leader that does not know the session must refuse it instead of letting it take over.

@@ -117,6 +117,9 @@ class LeaderStream {
   bool is_resumption_pending_;
   bool has_new_input_ = false;
   bool is_probe_ = false;
+  /// See OpenInput::has_full_ring.
+  bool has_full_ring_ = false;
+  Instant first_progress_time_ = Instant::max();
   Link* link_ = nullptr;
   UnitWindow window_;
   std::shared_ptr<SessionHistory> history_;

@@ -125,6 +125,8 @@ void ChannelLeader::skip_deferred_frames() {
 
 bool ChannelLeader::process_input(bool can_admit) {
   apply_replica_entries();
+  // Until the next tick, the standby would fetch a head that it does not need.
+  if (input_.has_full_ring() && !std::get<bool>(ring_state_)) check_ring();
   if (can_admit) input_.admit_units();
   const std::optional<ReplayedOutput> replayed = input_.take_replayed_output();
   if (replayed) {
@@ -139,13 +141,13 @@ bool ChannelLeader::process_input(bool can_admit) {
 }
 
 // A ring is the third copy of the units that a former holder could not serve after a crash. It starts empty
-// when the publisher changes its session or its ingest, and a new leader does not know when that last was.
+// when the publisher changes its session or its ingest, and only the ingest knows when that last was.
 void ChannelLeader::check_ring() {
-  const std::pair owner(state_.get_input().session_id,
-                        input_.has_publisher() ? input_.get_ingest() : NodeId::none);
-  const auto previous = std::exchange(ring_owner_, owner);
-  const bool is_first_session = previous.first == 0 && replica_.get_term() == Term{1};
-  if (owner != previous && !is_first_session) replica_.require_third_head(min_replay_duration);
+  const std::tuple ring(state_.get_input().session_id, input_.get_ingest(), input_.has_full_ring());
+  const auto previous = std::exchange(ring_state_, ring);
+  const bool is_first_session = std::get<uint64_t>(previous) == 0 && replica_.get_term() == Term{1};
+  if (ring != previous && !is_first_session)
+    replica_.require_third_head(input_.has_full_ring() ? 0us : min_replay_duration);
 }
 
 void ChannelLeader::publish_committed() {

@@ -84,8 +84,9 @@ class ChannelLeader {
   OutputStreams outputs_;
   LeaseDriver leases_;
   InputStream input_;
-  /// The session and the ingest whose ring has received the units at the last check.
-  std::pair<uint64_t, NodeId> ring_owner_;
+  /// At the last check: the session, the ingest whose ring receives its units, and
+  /// InputStream::has_full_ring.
+  std::tuple<uint64_t, NodeId, bool> ring_state_;
 };
 
 }  // namespace tracksplit

@@ -106,6 +106,7 @@ void InputStream::replace_publisher(Link& link, const OpenInput& request, bool i
   publisher_.emplace(
       Publisher{.route = {&link, request.stream},
                 .is_backup = request.is_backup,
+                .has_full_ring = request.has_full_ring,
                 .queue = previous ? std::move(previous->queue) : InputQueue(input_.get_next_sequences()),
                 .progress = ProgressReporter(log_.term, input_.replaced_session_ids)});
   backups_.restart_policy(runtime_.get_observed_time());

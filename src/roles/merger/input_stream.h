@@ -57,6 +57,8 @@ class InputStream {
   void describe_timeline(ChannelReport& report) const;
   bool has_publisher() const { return publisher_.has_value(); }
   NodeId get_ingest() const { return publisher_ ? publisher_->route.link->get_peer() : NodeId::none; }
+  /// See OpenInput::has_full_ring.
+  bool has_full_ring() const { return publisher_ && publisher_->has_full_ring; }
   void prefetch_members() const {
     if (!publisher_) return;
     publisher_->queue.prefetch_front();
@@ -69,6 +71,7 @@ class InputStream {
 
     InputRoute route;
     bool is_backup = false;
+    bool has_full_ring = false;
     InputQueue queue;
     ProgressReporter progress;
     State state = State::sending;

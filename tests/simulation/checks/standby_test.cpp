@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {
@@ -61,6 +63,46 @@ TEST_F(StandbyTest, StandbyStoresTheHeadUntilANewRingIsFull) {
   EXPECT_EQ(standby.data.disk.replicas.begin()->second.find_entry(LogIndex{1}), nullptr);
   run_for(4s);
   EXPECT_EQ(count_stored_entries(standby), 0);
+  finish_run();
+}
+
+class StandbyElectionTest : public StandbyTest {
+ protected:
+  /// Causes an election, and returns the most entries that a third disk stores from 1.5 to 3 s later.
+  size_t count_third_copy_after_election() {
+    SimulatedNode& leader = *list_replicas()[0];
+    leader.host.pause();
+    run_for(200ms);
+    EXPECT_NE(list_replicas()[0], &leader);
+    leader.host.resume();
+    run_for(1300ms);
+    size_t max_count = 0;
+    for (int step = 0; step < 15; ++step, run_for(100ms)) {
+      max_count =
+          std::max(max_count, std::ranges::min(list_replicas() | std::views::transform([](auto* node) {
+                                                 return count_stored_entries(*node);
+                                               })));
+    }
+    return max_count;
+  }
+};
+
+TEST_F(StandbyElectionTest, NewLeaderSendsNoThirdHeadIfTheRingIsFull) {
+  start_run();
+  run_for(10s);
+  EXPECT_EQ(count_third_copy_after_election(), 0);
+  finish_run();
+}
+
+TEST_F(StandbyElectionTest, NewLeaderSendsAThirdHeadIfTheRingIsNew) {
+  start_run();
+  run_for(10s);
+  for (SimulatedNode* ingest : get_cluster().list_nodes(Role::ingest)) {
+    SimulatedCluster::kill_node(*ingest);
+    get_cluster().start_node(*ingest);
+  }
+  run_for(4s);
+  EXPECT_GT(count_third_copy_after_election(), 500);
   finish_run();
 }
 
