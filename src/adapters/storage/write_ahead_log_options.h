@@ -14,8 +14,8 @@ struct WriteAheadLogOptions {
   /// The least time between the starts of two commits. A write to an idle log is committed at once.
   Duration min_commit_interval = 1ms;
   /// The same for a commit of less than `small_commit_size` bytes, whose CPU time is nearly all fixed cost.
-  /// It does not apply during an election. See journal/cost-per-frame.md.
-  Duration small_commit_interval = 5ms;
+  /// It does not apply during an election. See journal/cost-per-frame.md and journal/cost-tuning.md.
+  Duration small_commit_interval = 2ms;
   size_t small_commit_size = size_t{128} << 10;
   /// The log is congested while more bytes than this await a sync.
   size_t max_unsynced_size = size_t{64} << 20;

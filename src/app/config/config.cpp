@@ -69,6 +69,8 @@ void read_event_loops(const ConfigTable& root, std::map<Role, EventLoopOptions>&
       loops[role].batch_interval = role == Role::ingest ? 2ms : 750us;
     root.get_table(name).read("batch_interval_ms", loops[role].batch_interval, 0us, 20ms);
   }
+  // Fewer wake-ups take under 5% of a core, which does not justify an ingest's longer interval.
+  loops[Role::ingest].min_batch_event_count = 10;
   EventLoopOptions& edge = loops[Role::edge];
   edge.priority = CorePriority::foreground;
   // An edge reaches its default limits on viewers and connections with fewer cores than this.

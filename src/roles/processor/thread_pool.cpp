@@ -13,8 +13,8 @@ namespace {
 /// A worker takes this much work at once. It is also the longest that a task waits while a thread is idle.
 constexpr Duration max_batch_cost = 500us;
 constexpr Duration max_inline_task_cost = 200us;
-/// Smaller batches split up among the mergers, and then share no write.
-constexpr uint32_t min_completion_batch_size = 6;
+/// Smaller batches split up among the mergers, and then share too few writes to justify their delay.
+constexpr uint32_t min_completion_batch_size = 12;
 
 Duration get_limited_cost(const Task& task) { return std::clamp(task.cost, 1us, max_batch_cost); }
 
