@@ -24,6 +24,9 @@ constexpr size_t max_open_hedge_count = 2 * max_hedge_count;
 constexpr Duration min_round_interval = default_timing.silence_timeout;
 /// After this many servers, `retry_after` is taken to hold for the others too.
 constexpr size_t max_refusal_count = 3;
+constexpr Duration min_connect_timeout = 2 * default_timing.get_min_jitter();
+/// This bounds the time that a client loses if all of its round trips have grown.
+constexpr size_t max_replacement_count = 10;
 
 }  // namespace
 
@@ -34,6 +37,7 @@ ReconnectingConnection::ReconnectingConnection(Runtime& runtime, std::vector<std
       kind_(kind),
       server_handlers_{.on_frame = std::bind_front(&ReconnectingConnection::handle_frame, this),
                        .on_suspicion = std::bind_front(&ReconnectingConnection::handle_suspicion, this),
+                       .on_slow_connect = std::bind_front(&ReconnectingConnection::handle_slow_connect, this),
                        .on_failure = std::bind_front(&ReconnectingConnection::handle_failure, this)},
       retry_policy_(kind == ClientKind::viewer ? viewer_retry_options : publisher_retry_options),
       backoff_timer_(runtime.create_timer([this] {
@@ -59,6 +63,7 @@ void ReconnectingConnection::mark_accepted(Duration extra_silence) {
   }
   cancel_hedges();
   redirect_count_ = 0;
+  remaining_replacement_count_ = 0;
 }
 
 void ReconnectingConnection::set_lag_allowance(Duration allowance) {
@@ -134,6 +139,8 @@ std::unique_ptr<ServerConnection> ReconnectingConnection::open(const std::string
   auto server = std::make_unique<ServerConnection>(runtime_, address, timeouts, jitter_, server_handlers_);
   if (is_reading_paused_) server->set_reading_paused(true);
   server->set_lag_allowance(handshake_allowance_);
+  if (remaining_replacement_count_ > 0)
+    server->start_connect_timeout(connect_timeout_ + handshake_allowance_);
   server->send(Heartbeat{});
   handlers_.on_open(*server, redirect_count);
   return server;
@@ -263,6 +270,7 @@ void ReconnectingConnection::handle_frame(ServerConnection& server, const Frame&
   }
   if (!std::exchange(has_answer_, true) || hedge_cause_ == HedgeCause::silence) {
     failure_times_.erase(address_);
+    if (accept_time_) remaining_replacement_count_ = 0;
     // After a refusal, a viewer continues with its hedges, which are ahead of any new connection.
     if (kind_ != ClientKind::viewer) {
       stop_hedging();
@@ -304,8 +312,31 @@ void ReconnectingConnection::handle_suspicion(const ServerConnection& server) {
   if (&server == connection_.get() && hedge_cause_ == HedgeCause::none) {
     hedge_cause_ = HedgeCause::silence;
     reset_backoff_if_stable();
+    connect_timeout_ = std::max(2 * connection_->estimate_round_trip(), min_connect_timeout);
+    // On a longer path, the usual hedges are as fast.
+    if (accept_time_ && connect_timeout_ < viewer_answer_timeout / 2)
+      remaining_replacement_count_ = max_replacement_count;
   }
   start_hedge({});
+}
+
+void ReconnectingConnection::handle_slow_connect(const ServerConnection& server) {
+  std::vector<const std::string*> candidates;
+  for (const std::string& address : addresses_) {
+    if (address != address_ && !is_hedged(address) && !has_failed_recently(address))
+      candidates.push_back(&address);
+  }
+  if (remaining_replacement_count_ == 0 || candidates.empty()) return;
+  --remaining_replacement_count_;
+  const std::string& address = *candidates[runtime_.generate_random() % candidates.size()];
+  record_failure(server.get_address());
+  if (&server == connection_.get()) {
+    address_ = address;
+    connection_ = open(address, redirect_count_ = redirect_counts::after_failure);
+    return;
+  }
+  std::ranges::replace(hedged_addresses_, take_hedge(server)->get_address(), address);
+  hedges_.push_back(open(address, redirect_counts::after_failure));
 }
 
 void ReconnectingConnection::handle_failure(const ServerConnection& server, const std::string& reason,

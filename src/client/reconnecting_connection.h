@@ -100,6 +100,10 @@ class ReconnectingConnection {
   void handle_frame(ServerConnection& server, const Frame& frame);
   void handle_hedge_refusal(const ServerConnection& hedge, const Error& refusal);
   void handle_suspicion(const ServerConnection& server);
+  /// When a zone is cut off, a third of the addresses are silent, and among thousands of clients some choose
+  /// many of them in a row. An attempt that no host has accepted has cost no server anything, so another
+  /// address replaces it at once, outside the retry policy.
+  void handle_slow_connect(const ServerConnection& server);
   void handle_failure(const ServerConnection& server, const std::string& reason, bool is_timeout);
   void record_failure(const std::string& address);
   bool has_failed_recently(const std::string& address) const;
@@ -136,6 +140,10 @@ class ReconnectingConnection {
   uint8_t redirect_count_ = 0;
   /// When servers last failed without sending an Error. Other servers may not have detected that yet.
   std::map<std::string, Instant> failure_times_;
+
+  /// From the silence of an accepted server until the next acceptance; see handle_slow_connect.
+  size_t remaining_replacement_count_ = 0;
+  Duration connect_timeout_{};
 
   bool is_reading_paused_ = false;
   Duration handshake_allowance_{};

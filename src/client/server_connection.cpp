@@ -56,6 +56,18 @@ void ServerConnection::set_lag_allowance(Duration allowance) {
   if (is_shorter && timer_->is_running()) restart_silence();
 }
 
+Duration ServerConnection::estimate_round_trip() const {
+  const std::optional<DeliveryStatus> status = connection_->get_delivery_status();
+  return status ? status->min_round_trip : handshake_time_ / 2;
+}
+
+void ServerConnection::start_connect_timeout(Duration timeout) {
+  connect_timer_ = runtime_.create_timer([this] {
+    if (connection_->get_phase() == ConnectionPhase::connecting) handlers_.on_slow_connect(*this);
+  });
+  connect_timer_->start_at(runtime_.now() + timeout);
+}
+
 void ServerConnection::set_reading_paused(bool is_paused) {
   connection_->set_reading_paused(is_paused);
   is_paused ? timer_->cancel() : restart_silence();
@@ -69,8 +81,10 @@ void ServerConnection::record_silence() {
 
 void ServerConnection::handle_frame(const Frame& frame) {
   // The first frame arrives after at least four one-way delays.
-  if (!path_jitter_)
+  if (!path_jitter_) {
     path_jitter_ = std::min((runtime_.get_observed_time() - silence_start_) / 4, max_path_jitter);
+    handshake_time_ = runtime_.get_observed_time() - start_time_;
+  }
   record_silence();
   last_frame_time_ = connection_->get_last_receive_time();
   if (frame.type == ServerBusy::type)

@@ -16,6 +16,8 @@ class ServerConnection {
     std::function<void(ServerConnection&, const Frame&)> on_frame;
     /// Once per silence, well before the idle timeout.
     std::function<void(ServerConnection&)> on_suspicion;
+    /// Once, if the host has not accepted the TCP connection by the connect timeout. Nothing has been sent.
+    std::function<void(ServerConnection&)> on_slow_connect;
     std::function<void(ServerConnection&, const std::string& reason, bool is_timeout)> on_failure;
   };
 
@@ -45,11 +47,14 @@ class ServerConnection {
   void mark_accepted(Duration extra_silence);
   /// Extends both timeouts until the next call.
   void set_lag_allowance(Duration allowance);
+  void start_connect_timeout(Duration timeout);
   /// Also suspends the timeouts.
   void set_reading_paused(bool is_paused);
 
   const std::string& get_address() const { return address_; }
   bool is_suspected() const { return is_suspected_; }
+  /// Without queueing. Call it once a frame has arrived.
+  Duration estimate_round_trip() const;
 
  private:
   void handle_frame(const Frame& frame);
@@ -76,6 +81,10 @@ class ServerConnection {
   const Handlers& handlers_;
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<Timer> timer_;
+  std::unique_ptr<Timer> connect_timer_;
+  const Instant start_time_ = runtime_.get_observed_time();
+  /// Until the first frame, which takes at least two round trips.
+  Duration handshake_time_{};
   bool is_accepted_ = false;
   bool is_suspected_ = false;
 
