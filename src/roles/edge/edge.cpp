@@ -223,7 +223,8 @@ class Edge::Impl {
     const Feed* feed = feeds_.find_live_feed(channel.id);
     const NodeEntry* target = feed == nullptr ? nullptr : topology_.find_ranked_edge(channel.name, 0);
     if (target == nullptr) relocated_channels_.erase(channel.id);
-    if (target == nullptr || relocated_channels_.contains(channel.id) ||
+    // The viewers of a relayed feed are the overflow of the entry edge.
+    if (target == nullptr || relocated_channels_.contains(channel.id) || feeds_.is_relayed(channel.id) ||
         load_.get_audience(channel.name).viewer_count > max_relocated_viewer_count)
       return nullptr;
     return feed->count_viewers() > max_relocated_viewer_count ? nullptr : target;

@@ -13,6 +13,8 @@ struct Audience {
   ChannelId incarnation = ChannelId::none;
   /// For each viewer.
   StreamRate rate;
+  /// The viewers that were passed on because of their bytes.
+  size_t overflow_count = 0;
 };
 
 /// Counts an edge's viewers, and measures what they cost.
@@ -23,6 +25,10 @@ class EdgeLoad {
   void add_viewer(const std::string& channel_name, ChannelId incarnation, bool is_resuming);
   void remove_viewer(const std::string& channel_name);
 
+  /// The channel must have viewers. Returns the earlier Audience::overflow_count.
+  size_t count_overflow(const std::string& channel_name) {
+    return audiences_.at(channel_name).overflow_count++;
+  }
   size_t get_viewer_count() const { return viewer_count_; }
   Audience get_audience(const std::string& channel_name) const;
   /// What all viewers get together, as of the last sample.

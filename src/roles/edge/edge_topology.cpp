@@ -1,6 +1,7 @@
 #include "roles/edge/edge_topology.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/core/checksum.h"
 #include "base/core/hash.h"
@@ -54,8 +55,9 @@ bool EdgeTopology::outranks_self(NodeId edge, const std::string& channel_name) c
 
 const NodeEntry* EdgeTopology::choose_child(const std::string& channel_name) {
   if (!has_trees()) return nullptr;
-  Tree tree = build_own_tree(channel_name);
-  std::vector<NodeId> children = std::move(tree.other_roots);
+  const Tree tree = build_own_tree(channel_name);
+  std::vector<NodeId> children;
+  for (const std::vector<NodeId>& other : tree.other_trees) children.push_back(other.front());
   const size_t first_rank = tree.own_rank * options_.relay_fanout + 1;
   for (size_t rank = first_rank; rank < std::min(first_rank + options_.relay_fanout, tree.edges.size());
        ++rank)
@@ -63,6 +65,21 @@ const NodeEntry* EdgeTopology::choose_child(const std::string& channel_name) {
   if (children.empty()) return nullptr;
   // In turn, so that each child gets an equal share of even a few viewers.
   return directory_.find_node(children[chosen_child_count_++ % children.size()]);
+}
+
+const NodeEntry* EdgeTopology::find_descendant(const std::string& channel_name, size_t index) {
+  if (!has_trees()) return nullptr;
+  const Tree tree = build_own_tree(channel_name);
+  std::vector<NodeId> edges;
+  const size_t fanout = options_.relay_fanout;
+  for (size_t first = tree.own_rank * fanout + 1, count = fanout; first < tree.edges.size();
+       first = first * fanout + 1, count *= fanout) {
+    std::ranges::copy(tree.edges | std::views::drop(first) | std::views::take(count),
+                      std::back_inserter(edges));
+  }
+  for (const std::vector<NodeId>& other : tree.other_trees)
+    edges.insert(edges.end(), other.begin(), other.end());
+  return edges.empty() ? nullptr : directory_.find_node(edges[index % edges.size()]);
 }
 
 const NodeEntry* EdgeTopology::choose_other_edge() {
@@ -161,8 +178,8 @@ EdgeTopology::Tree EdgeTopology::build_own_tree(const std::string& channel_name)
   for (const NodeId edge : edges) trees[get_tree_index(edge)].push_back(edge);
   Tree tree{.edges = std::exchange(trees[get_tree_index(self)], {})};
   tree.own_rank = std::ranges::find(tree.edges, self) - tree.edges.begin();
-  for (const std::vector<NodeId>& other : trees) {
-    if (self == entry_edges.front() && !other.empty()) tree.other_roots.push_back(other.front());
+  for (std::vector<NodeId>& other : trees) {
+    if (self == entry_edges.front() && !other.empty()) tree.other_trees.push_back(std::move(other));
   }
   return tree;
 }

@@ -43,6 +43,8 @@ class EdgeTopology {
   /// These spread their choices evenly, and return null if there is none.
   const NodeEntry* choose_child(const std::string& channel_name);
   const NodeEntry* choose_other_edge();
+  /// Counts through the edges below this one by rank, its own tree first, and wraps around.
+  const NodeEntry* find_descendant(const std::string& channel_name, size_t index);
   /// Returns where a viewer should go instead while this edge is avoided, and null otherwise.
   const NodeEntry* find_substitute(const std::string& channel_name);
   /// Returns the HTTP addresses of up to `max_count` other edges, starting at a random one.
@@ -54,7 +56,7 @@ class EdgeTopology {
     std::vector<NodeId> edges;
     size_t own_rank = 0;
     /// If this is the first entry edge.
-    std::vector<NodeId> other_roots;
+    std::vector<std::vector<NodeId>> other_trees;
   };
 
   /// The edges that are up and not avoided, in id order.

@@ -17,8 +17,12 @@ constexpr Duration max_retry_delay = 3s;
 constexpr Duration retry_spacing = 4ms;
 /// All edges together send about this many viewers per window to a channel's first edge.
 constexpr size_t max_gathered_count = 400;
-/// Of spread_mbit_s, for each channel of an edge whose other channels send as much.
-constexpr double min_spread_share = 0.3;
+/// Of spread_mbit_s, for each channel of an edge whose other channels send the larger share. The smaller one
+/// is for many edges, where those that got the most large parts would be far above the mean.
+constexpr double min_spread_share = 0.1;
+constexpr double max_spread_share = 0.3;
+/// Consecutive viewers that are passed on to the same edge, so that its feed is worth relaying.
+constexpr size_t min_overflow_group_size = 4;
 constexpr Duration gathering_window = 1s;
 /// Above every bundle index, and low enough that no range from a cursor overflows.
 constexpr BundleIndex max_cursor_index = BundleIndex{1} << 48U;
@@ -119,13 +123,16 @@ const NodeEntry* ViewerAdmission::find_steering_target(const WatchRequest& reque
   const Audience audience = load_.get_audience(request.channel);
   const double mbit_s = static_cast<double>(audience.viewer_count) * audience.rate.bytes_per_second * 8 / 1e6;
   // Several large channels may have the same entry edge.
-  const double max_mbit_s =
-      options_.spread_mbit_s *
-      (load_.get_total_mbit_s() - mbit_s > options_.spread_mbit_s * min_spread_share ? min_spread_share : 1);
-  const bool has_large_audience = audience.viewer_count >= options_.spread_viewer_count ||
-                                  (!is_first_request(request) && mbit_s >= max_mbit_s);
-  const bool is_busy = is_full || is_loop_busy(runtime_.get_utilization());
-  return has_large_audience || is_busy ? topology_.choose_child(request.channel) : nullptr;
+  const bool is_shared = load_.get_total_mbit_s() - mbit_s > options_.spread_mbit_s * max_spread_share;
+  const double share =
+      std::clamp(2 / static_cast<double>(topology_.count_edges()), min_spread_share, max_spread_share);
+  if (audience.viewer_count >= options_.spread_viewer_count || is_full ||
+      is_loop_busy(runtime_.get_utilization()))
+    return topology_.choose_child(request.channel);
+  if (is_first_request(request) || mbit_s < options_.spread_mbit_s * (is_shared ? share : 1)) return nullptr;
+  // The descendant keeps room for the viewers that come to it directly.
+  const size_t group_size = std::max(audience.viewer_count * 4 / 5, min_overflow_group_size);
+  return topology_.find_descendant(request.channel, load_.count_overflow(request.channel) / group_size);
 }
 
 // Otherwise a flash crowd would pass through one edge, and be limited by that edge's TLS handshakes.

@@ -225,6 +225,41 @@ TEST_P(RelayTreeTest, RelaysKeepHoldTimePrivacyAndTheEnd) {
   }
 }
 
+/// Each viewer takes 2 Mbit/s.
+class OverflowTest : public ProtocolFixture {
+ protected:
+  OverflowTest() {
+    for (size_t count = 0; count < 20; ++count) add_edge({.relay_fanout = 3, .spread_mbit_s = 20});
+    add_channel(first_channel);
+    view.channels.at(first_channel).entry_edges = {edges[0].directory->get_self_id()};
+  }
+
+  void add_viewers(size_t viewer_count, const EdgeNode& entrance) {
+    for (size_t index = 0; index < viewer_count; ++index) {
+      add_viewer({.addresses = {entrance.address}});
+      simulation.run_for(100ms);
+    }
+  }
+  std::vector<uint64_t> list_audiences() const {
+    std::vector<uint64_t> counts;
+    for (const EdgeNode& node : edges) {
+      if (const uint64_t count = node.get_metric("/item_count"); count != 0) counts.push_back(count);
+    }
+    return counts;
+  }
+};
+
+TEST_P(OverflowTest, ViewersBeyondTheBitRateFillOneEdgeAfterAnotherAndStayThere) {
+  add_viewers(50, edges[1]);
+  const std::vector<uint64_t> audiences = list_audiences();
+  EXPECT_THAT(audiences, testing::Each(testing::Le(12)));
+  EXPECT_LE(audiences.size(), 7);
+  simulation.run_for(20s);
+  EXPECT_EQ(list_audiences(), audiences);
+  for (const Recording& recording : recordings) expect_live(recording);
+}
+
+INSTANTIATE_TEST_SUITE_P(, OverflowTest, ProtocolFixture::list_protocols(), ProtocolFixture::get_name);
 INSTANTIATE_TEST_SUITE_P(, RelayTreeTest, ProtocolFixture::list_protocols(), ProtocolFixture::get_name);
 
 }  // namespace
