@@ -21,7 +21,10 @@ EVENT_COUNTERS = {
     "Elections": "leadership_count",
     "Substitutions": "substitution_count",
     "Hedges": "hedge_count",
-    "Planned moves": "planned_move_count",
+    "Moved tracks": "planned_move_count",
+    "Off avoided nodes": "avoidance_move_count",
+    "For locality": "locality_move_count",
+    "For balance": "balance_move_count",
     "Admitted viewers": "admitted_viewer_count",
     "Subscriptions": "subscription_count",
 }

@@ -442,6 +442,9 @@ ProcessorHandle ProcessorPlacement::choose_move_target(const ProcessorView& hold
     }
     if (is_vacated) processors_.at(holder.entry.id)->return_time = now;
     if (!holder.entry.is_avoided) --move_budget_;
+    ++(holder.entry.is_avoided ? move_counters_.avoidance_count
+       : is_vacated            ? move_counters_.locality_count
+                               : move_counters_.balance_count);
   }
   return count_offer(target, request);
 }

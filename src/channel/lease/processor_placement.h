@@ -78,6 +78,15 @@ struct PlacementRequest {
   bool is_language = false;
 };
 
+/// The optional moves that have started, by their cause.
+struct MoveCounters {
+  /// Away from an avoided processor.
+  uint64_t avoidance_count = 0;
+  /// Into the leader's zone or window.
+  uint64_t locality_count = 0;
+  uint64_t balance_count = 0;
+};
+
 /// Chooses among the video or audio processors that one merger works with. It performs no I/O.
 class ProcessorPlacement {
  public:
@@ -120,6 +129,7 @@ class ProcessorPlacement {
     return holder.is_draining() || holder.entry.is_avoided ||
            (move_budget_ > 0 && &holder == shedding_processor_);
   }
+  const MoveCounters& get_move_counters() const { return move_counters_; }
   /// False while a processor is merely silent or still connecting, so that waiting may yet avoid a fallback.
   bool is_exhaustion_certain(Instant now, Duration connect_timeout) const;
   static void penalize_processor(ProcessorView& processor, Instant now);
@@ -135,6 +145,7 @@ class ProcessorPlacement {
   ProcessorHandle count_offer(ProcessorHandle processor, const PlacementRequest& request);
 
   std::map<NodeId, ProcessorHandle> processors_;
+  MoveCounters move_counters_;
   uint64_t replay_count_ = 0;
   /// Of the latest lease that was not preemptible.
   uint64_t last_cost_microcores_ = 0;

@@ -1,14 +1,32 @@
 #include "channel/replication/backfill.h"
 
+#include "channel/replication/history_deferral.h"
 #include "channel/replication/quorum.h"
 
 namespace tracksplit {
+namespace {
+
+/// With the usual keyframe interval of 2 s and a checkpoint every second, the new entries are a head by then.
+constexpr Duration max_head_deferral = 2500ms;
+
+}  // namespace
 
 std::vector<NodeId> list_other_holders(const ReplicaEnvironment& environment, const Membership& membership,
                                        const Placement& placement) {
   std::vector<NodeId> holders = list_possible_holders(membership, placement);
   std::erase_if(holders, [&](NodeId node) { return node == environment.self || environment.is_lost(node); });
   return holders;
+}
+
+bool Backfill::is_deferred(ReplicaDuty duty, bool is_leader) const {
+  // A member that is leaving or lost takes its copy with it.
+  if (!lets_history_expire(environment_, log_) || !log_.has_standbys() || duty != ReplicaDuty::holder ||
+      !placement_.retiring.empty() || log_.lacks_entries_before_takeover() ||
+      std::ranges::any_of(placement_.replicas, [this](NodeId node) { return environment_.is_lost(node); }))
+    return false;
+  // New and resuming viewers start in the last seconds.
+  if (is_leader && !log_.spans_output(min_replay_duration)) return false;
+  return log_.has_head() || environment_.now - start_time_ < max_head_deferral;
 }
 
 void Backfill::request_next_chunk(bool is_leader, bool blocks_election) {

@@ -19,12 +19,19 @@ class Backfill {
 
   /// Sends the next request if one is due. Call it while the log's history is missing.
   void request_next_chunk(bool is_leader, bool blocks_election);
+  /// In a zone outage, most logs get a new holder at once, and the links are at their fullest. The entries
+  /// are still on the silent holder's disk, the new ones soon form a head, and the history expires, so the
+  /// copy waits. See journal/zone-recovery.md.
+  bool is_deferred(ReplicaDuty duty, bool is_leader) const;
+  /// Call it instead of request_next_chunk while the copy is deferred.
+  void release_slots() { slot_ = fetch_ = nullptr; }
   void handle_reply(NodeId peer, const HistoryReply& reply);
 
  private:
   ReplicaEnvironment& environment_;
   ReplicaLog& log_;
   const Placement& placement_;
+  const Instant start_time_ = environment_.now;
 
   /// The peer of the latest request, and the transfer slot that the request holds until its reply.
   NodeId holder_ = NodeId::none;

@@ -183,6 +183,8 @@ void Replica::continue_backfill() {
                              (duty_ == ReplicaDuty::head_holder && !log_.has_head());
   if (!log_.get_state().is_history_missing || is_detached() || !needs_entries) return backfill_.reset();
   if (backfill_ == nullptr) backfill_ = std::make_unique<Backfill>(environment_, log_, placement_);
+  const bool is_awaited = blocks_election || is_taking_over() || (is_leader() && has_replaying_reader_);
+  if (!is_awaited && backfill_->is_deferred(duty_, is_leader())) return backfill_->release_slots();
   // On a slow link, is_copying_head() expires between two chunks of the head, and history would delay them.
   const auto* following = std::get_if<Following>(&state_);
   if (following == nullptr || !following->is_catching_up())

@@ -63,6 +63,8 @@ class Replica {
   void require_third_head(Duration duration) {
     std::get<Leadership>(state_).get_replicator().require_third_head(duration);
   }
+  /// Such a reader may be waiting for the history.
+  void set_replaying_reader(bool has_reader) { has_replaying_reader_ = has_reader; }
   /// Gives up the leadership and lets the other replicas campaign first.
   void resign_leadership() { become_leaderless(3 * environment_.timing.get_stall_timeout()); }
 
@@ -152,6 +154,7 @@ class Replica {
   std::unique_ptr<Backfill> backfill_;
   std::unique_ptr<DamageRepair> damage_repair_;
   ReplicaDuty duty_ = log_.has_standbys() ? ReplicaDuty::substitute : ReplicaDuty::holder;
+  bool has_replaying_reader_ = false;
   /// The last one that was refused since the leader's last append.
   std::optional<std::pair<NodeId, VoteRequest>> refused_pre_vote_;
   /// The candidate that learns of this replica's vote once the vote is synced.

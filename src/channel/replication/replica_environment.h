@@ -72,6 +72,8 @@ struct ReplicaEnvironment {
   bool is_store_congested = false;
   bool is_low_on_space = false;
   bool is_draining = false;
+  /// A zone is silent, or has returned recently. See Backfill::is_deferred.
+  bool is_in_zone_outage = false;
   /// The roles of which this node, although it can replicate, has lost most nodes.
   CutOffMask cut_off_mask = 0;
   /// Also the losses that other nodes may be about to notice. These make this node give up no leadership.

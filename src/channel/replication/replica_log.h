@@ -82,6 +82,8 @@ class ReplicaLog {
   }
   /// The log began shortly before a takeover, and lacks entries that the viewers may need to resume after it.
   bool lacks_entries_before_takeover() const;
+  /// The checkpoints from which the log can be replayed span at least `duration` of output.
+  bool spans_output(Duration duration) const;
   bool is_head_damaged() const { return !damage_.empty() && damage_.back().last_index > find_head_base(); }
   bool has_stream_end() const {
     return !outline_.get_checkpoints().empty() && outline_.get_checkpoints().back().value.has_stream_end;

@@ -21,7 +21,12 @@ void ReplicaLog::skip_to(LogBase base) {
   if (last_kept_index > get_base_index()) {
     outline_.truncate_from(last_kept_index + 1);
     fragments_.push_back({outline_, last_kept_index});
-    if (fragments_.size() > max_fragment_count) fragments_.erase(fragments_.begin());
+    // Each substitution leaves a short fragment, which must not displace a former holder's history.
+    if (fragments_.size() > max_fragment_count) {
+      fragments_.erase(std::ranges::min_element(
+          fragments_.begin(), fragments_.end() - 1, {},
+          [](const Fragment& item) { return item.last_index - item.outline.get_base_index(); }));
+    }
   }
   truncate_from(LogIndex{1});
   outline_ = LogOutline(std::move(base));
@@ -42,13 +47,16 @@ void ReplicaLog::release_entries() {
 }
 
 bool ReplicaLog::lacks_entries_before_takeover() const {
-  if (!is_history_pending() || get_generation_number(state_.base.last_removed.term) == get_generation())
-    return false;
+  return is_history_pending() && get_generation_number(state_.base.last_removed.term) != get_generation() &&
+         !spans_output(min_replay_duration);
+}
+
+bool ReplicaLog::spans_output(Duration duration) const {
   const auto& checkpoints = outline_.get_checkpoints();
   const auto first = std::ranges::find_if(
       checkpoints, [&](const auto& item) { return item.value.replay_from > get_base_index(); });
-  return first == checkpoints.end() ||
-         checkpoints.back().value.output_time - first->value.output_time < min_replay_duration;
+  return first != checkpoints.end() &&
+         checkpoints.back().value.output_time - first->value.output_time >= duration;
 }
 
 const LogOutline* ReplicaLog::find_outline(EntryId entry) const {

@@ -1,5 +1,6 @@
 // Which followers get the entries of a log that has fewer payload copies than voters.
 
+#include "channel/replication/history_deferral.h"
 #include "channel/replication/replicator.h"
 
 namespace tracksplit {
@@ -117,11 +118,18 @@ bool Replicator::should_substitute(const Follower& follower) const {
 void Replicator::update_modes() {
   // After the end of the stream, no publisher requests a takeover and replays what is not output yet.
   const bool needs_third_head = log_.has_stream_end() || environment_.now < third_head_end_time_;
+  // A former holder continues until its successor has the history. In a zone outage, the successor defers
+  // that copy, so the former holder keeps its part and continues only until the successor has the head.
+  const bool awaits_successor =
+      !has_all_copies_ && (!lets_history_expire(environment_, log_) ||
+                           std::ranges::any_of(followers_, [](const Follower& follower) {
+                             return follower.duty == ReplicaDuty::holder &&
+                                    (!follower.has_head || follower.mode != Mode::streaming);
+                           }));
   for (Follower& follower : followers_) {
-    // A former holder continues until its successor has the history.
     const bool gets_entries = follower.duty == ReplicaDuty::holder || should_substitute(follower) ||
                               needs_third_head ||
-                              (follower.has_head && !has_all_copies_ && !follower.is_replaced);
+                              (follower.has_head && awaits_successor && !follower.is_replaced);
     if (follower.duty != ReplicaDuty::holder) {
       follower.duty = needs_third_head                   ? ReplicaDuty::head_holder
                       : !gets_entries && has_all_copies_ ? ReplicaDuty::standby

@@ -161,6 +161,7 @@ void ChannelLeader::publish_committed() {
   const bool awaits_first_units = !state_.get_input().find_last_timestamp() && input_.is_replay_pending();
   outputs_.defer_joins(awaits_first_units || commit_index < replay_end_.index, replay_end_.join_bundle);
   outputs_.publish(commit_index);
+  replica_.set_replaying_reader(outputs_.has_replaying_subscriber());
   if (const LogIndex synced_index = replica_.get_log().get_synced_index();
       synced_index > commit_index && outputs_.has_early_subscriber(runtime_.now())) {
     outputs_.publish_early({.term = replica_.get_term(),

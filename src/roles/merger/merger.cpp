@@ -89,6 +89,8 @@ class Merger::Impl {
   StatusDocument get_status(const StatusRequest& request) const {
     const LeaseTotals& counters = lease_context_.counters;
     const OutputHistograms& histograms = lease_context_.histograms;
+    const MoveCounters& video_moves = video_pool_.get_move_counters();
+    const MoveCounters& audio_moves = audio_pool_.get_move_counters();
     nlohmann::json channels = nlohmann::json::array();
     size_t recovering_count = 0;
     size_t fallback_track_count = 0;
@@ -120,6 +122,9 @@ class Merger::Impl {
                      {"cancelled_hedge_count", counters.cancelled_hedge_count},
                      {"duplicate_failover_count", counters.duplicate_failover_count},
                      {"planned_move_count", counters.planned_move_count},
+                     {"avoidance_move_count", video_moves.avoidance_count + audio_moves.avoidance_count},
+                     {"locality_move_count", video_moves.locality_count + audio_moves.locality_count},
+                     {"balance_move_count", video_moves.balance_count + audio_moves.balance_count},
                      {"pre_vote_count", replica_context_.environment.pre_vote_count},
                      {"substitution_count", replica_context_.environment.substitution_count},
                      {"leadership_count", leadership_count_}},
@@ -151,6 +156,7 @@ class Merger::Impl {
     video_pool_.handle_tick(!channels_.get_slots().empty());
     audio_pool_.handle_tick(!channels_.get_slots().empty());
     peers_.check_links();
+    replica_context_.environment.is_in_zone_outage = peers_.is_in_zone_outage();
     holder_readers_.send_bundles();
     const Reachability::Verdict verdict = reachability_.check_links();
     replica_context_.environment.cut_off_mask = verdict.cut_off_mask;

@@ -1,6 +1,13 @@
 #include "roles/merger/peer_table.h"
 
 namespace tracksplit {
+namespace {
+
+/// Leaderships return to a zone within this time.
+constexpr Duration zone_recovery_time = 60s;
+constexpr int min_silent_merger_count = 2;
+
+}  // namespace
 
 PeerTable::Peer* PeerTable::get_peer(NodeId node) {
   auto found = peers_.find(node);
@@ -97,9 +104,35 @@ void PeerTable::update_address(NodeId node) {
   if (entry != nullptr && peers_.contains(node)) links_.dial_peer(node, entry->peer_address);
 }
 
+bool PeerTable::has_silent_zone() const {
+  const auto is_peer_silent = [](const auto& item) {
+    return item.second.was_up && !item.second.link->is_up();
+  };
+  if (std::ranges::none_of(peers_, is_peer_silent)) return false;
+  std::map<std::string_view, int> silent_counts;
+  std::set<std::string_view> running_zones;
+  for (const auto& [id, node] : directory_.get_nodes()) {
+    if (node.role != Role::merger || node.state == NodeState::lost) continue;
+    const auto peer = peers_.find(id);
+    const bool is_peer = peer != peers_.end();
+    if (id == directory_.get_self_id() || (is_peer && peer->second.link->is_up())) {
+      running_zones.insert(node.zone);
+    } else if (node.state == NodeState::down || (is_peer && is_peer_silent(*peer))) {
+      ++silent_counts[node.zone];
+    }
+  }
+  return std::ranges::any_of(silent_counts, [&](const auto& item) {
+    return item.second >= min_silent_merger_count && !running_zones.contains(item.first);
+  });
+}
+
 void PeerTable::check_links() {
   const Instant now = runtime_.get_observed_time();
-  for (auto& [node, peer] : peers_) peer.outage.observe_link(*peer.link, directory_, now);
+  for (auto& [node, peer] : peers_) {
+    peer.outage.observe_link(*peer.link, directory_, now);
+    peer.was_up |= peer.link->is_up();
+  }
+  if (has_silent_zone()) zone_outage_end_time_ = now + zone_recovery_time;
   std::erase_if(peers_, [&](const auto& item) {
     const Peer& peer = item.second;
     if (peer.outage.is_active() || now - peer.last_use_time < 2 * links_.get_timing().close_timeout)

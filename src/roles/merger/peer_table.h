@@ -30,6 +30,8 @@ class PeerTable {
   void probe_backlog(NodeId node);
   /// LinkPool::get_network_delay(), but at least that of a busy network while such a link has a backlog.
   Duration get_network_delay() const;
+  /// Within the last minute, several mergers of one zone were silent, and none of it was reachable.
+  bool is_in_zone_outage() const { return runtime_.get_observed_time() < zone_outage_end_time_; }
 
   /// Dropped unless the link is up; every replication message is repeated or superseded.
   template <class Message>
@@ -48,10 +50,12 @@ class PeerTable {
     Link* link = nullptr;
     Instant last_use_time;
     bool has_accepted_link = false;
+    bool was_up = false;
     LinkOutage outage;
   };
 
   Peer* get_peer(NodeId node);
+  bool has_silent_zone() const;
 
   Runtime& runtime_;
   LinkPool& links_;
@@ -61,6 +65,7 @@ class PeerTable {
   std::map<NodeId, std::set<LinkId>> accepted_links_;
   /// In observed time.
   Instant backlog_end_time_;
+  Instant zone_outage_end_time_;
 };
 
 }  // namespace tracksplit

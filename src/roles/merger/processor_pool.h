@@ -29,6 +29,7 @@ class ProcessorPool {
   void refresh_links();
   bool has_suspected_processor() const;
   ProcessorPlacement& get_placement() { return placement_; }
+  const MoveCounters& get_move_counters() const { return placement_.get_move_counters(); }
 
  private:
   ProcessorView& dial_processor(const NodeEntry& entry);
