@@ -109,6 +109,7 @@ void Replica::handle_message(NodeId peer, const AppendReply& message) {
 void Replica::handle_message(NodeId peer, const HistoryReply& message) {
   if (backfill_ != nullptr) backfill_->handle_reply(peer, message);
   if (damage_repair_ != nullptr) damage_repair_->handle_reply(peer, message);
+  if (auto* takeover = std::get_if<Takeover>(&state_)) takeover->handle_history(peer, message);
 }
 
 void Replica::handle_read(const LogRead& read, LogSuffix suffix) {
@@ -175,6 +176,9 @@ void Replica::handle_tick() {
 
 void Replica::continue_backfill() {
   if (is_leader() || is_taking_over()) duty_ = ReplicaDuty::holder;
+  if (const auto* takeover = std::get_if<Takeover>(&state_);
+      takeover != nullptr && takeover->is_fetching_head())
+    return backfill_.reset();
   // The entries that an election needs may be spread over several logs, of which none has a head.
   const bool blocks_election =
       log_.has_standbys() && !has_live_leader() && !is_recovering() && !log_.has_head() &&
@@ -192,6 +196,8 @@ void Replica::continue_backfill() {
 }
 
 bool Replica::flush() {
+  if (auto* takeover = std::get_if<Takeover>(&state_); takeover != nullptr && takeover->is_fetching_head())
+    takeover->handle_tick();
   send_seal_answers();
   continue_backfill();
   if (auto* leadership = std::get_if<Leadership>(&state_)) {

@@ -173,6 +173,7 @@ void Takeover::advance_phase() {
     if (has_elapsed(fetching->request_time, fetching->timeout)) handle_fetch_timeout();
     return;
   }
+  if (std::holds_alternative<Joining>(phase_)) return continue_join();
   if (!exclude_uncommitted_logs()) return;
   if (const auto* confirming = std::get_if<Confirming>(&phase_)) {
     if (is_lossless([&](NodeId node) { return confirming->confirmed_nodes.contains(node); }))
@@ -204,11 +205,13 @@ void Takeover::advance_phase() {
 void Takeover::start_fetch(bool is_lossless) {
   const NodeId source = choose_source();
   const EntryId last_entry = source == NodeId::none ? EntryId{} : answers_.at(source).last_entry;
+  if (source != NodeId::none && find_tail_holder(last_entry) == environment_.self)
+    return start_join(source, Joining::Part::head);
   // The local log is ahead only if it lacks its head, or if its generation is excluded.
   // One without its head would get only the entries after its end.
   if (source != environment_.self && (log_.get_last_entry() >= last_entry || !log_.has_head()))
     log_.discard_entries();
-  if (source == environment_.self || log_.get_last_entry() == last_entry) return adopt_log(is_lossless);
+  if (source == environment_.self || log_.get_last_entry() == last_entry) return finish_fetch(is_lossless);
   phase_.emplace<Fetching>(Fetching{.source = source,
                                     .nonce = to_integer(generation_.term),
                                     .is_lossless = is_lossless,
@@ -249,6 +252,9 @@ void Takeover::send_fetch(EntryId position) {
 }
 
 void Takeover::handle_entries(NodeId peer, RecoveryEntries message) {
+  if (const auto* joining = std::get_if<Joining>(&phase_);
+      joining != nullptr && peer == joining->peer && message.nonce == joining->nonce)
+    return merge_tail(std::move(message));
   const auto* fetching = std::get_if<Fetching>(&phase_);
   if (fetching == nullptr || peer != fetching->source || message.nonce != fetching->nonce) return;
   if (fetching->compared_entry) {
@@ -260,8 +266,16 @@ void Takeover::handle_entries(NodeId peer, RecoveryEntries message) {
   }
   const std::optional<EntryId> position = merge_fetched_entries(environment_, log_, std::move(message));
   if (!position) return;
-  log_.get_last_entry() >= answers_.at(peer).last_entry ? adopt_log(fetching->is_lossless)
+  log_.get_last_entry() >= answers_.at(peer).last_entry ? finish_fetch(fetching->is_lossless)
                                                         : send_fetch(*position);
+}
+
+void Takeover::finish_fetch(bool is_lossless) {
+  // The own answer is outdated by now.
+  joined_nodes_.insert(environment_.self);
+  const NodeId tail_holder =
+      is_lossless || choose_source() == NodeId::none ? NodeId::none : find_tail_holder(log_.get_last_entry());
+  tail_holder == NodeId::none ? adopt_log(is_lossless) : start_join(tail_holder, Joining::Part::tail);
 }
 
 void Takeover::adopt_log(bool is_lossless) {

@@ -27,6 +27,8 @@ class Takeover {
   /// The round whose answer this node owes itself.
   std::optional<uint32_t> find_own_round() const;
   const Adoption* find_adoption() const { return std::get_if<Adoption>(&phase_); }
+  /// It needs a handle_tick after each sync, and the replica need not fetch its history meanwhile.
+  bool is_fetching_head() const;
   /// Only with an adoption. `shared_bundle_ends` follow from its shared index.
   GenerationRecord make_record(std::vector<BundleIndex> shared_bundle_ends) const;
 
@@ -34,6 +36,7 @@ class Takeover {
   void handle_unreadable_entry(LogIndex index);
   void handle_answer(NodeId peer, const SealAnswer& answer);
   void handle_entries(NodeId peer, RecoveryEntries message);
+  void handle_history(NodeId peer, const HistoryReply& reply);
   void handle_ingest_seal(NodeId ingest, std::optional<SourceTime> released_bound);
   void handle_link_up(NodeId peer);
   /// Repeats requests and applies the timeouts.
@@ -59,6 +62,19 @@ class Takeover {
     /// Doubles whenever it expires, because each request repeats a chunk.
     Duration timeout{};
     Instant request_time;
+  };
+  /// Joins a log with a head and a more current one without. One of them is the local log, and `peer` has the
+  /// other part. The takeover then decides anew.
+  struct Joining {
+    enum class Part : uint8_t { head, tail };
+
+    NodeId peer = NodeId::none;
+    Part part = Part::tail;
+    /// These two are those of a tail's RecoveryFetch.
+    uint64_t nonce = 0;
+    EntryId position;
+    Instant progress_time;
+    Instant next_request_time;
   };
   using NodePredicate = std::function<bool(NodeId)>;
 
@@ -87,7 +103,17 @@ class Takeover {
   /// Asks the source again, and decides anew.
   void abandon_fetch();
   void send_fetch(EntryId position);
+  /// The local log has all entries of the source.
+  void finish_fetch(bool is_lossless);
   void adopt_log(bool is_lossless);
+
+  // takeover_tail.cpp
+  /// Returns a node without a head whose log may continue one that ends with `last_entry`, or none.
+  NodeId find_tail_holder(EntryId last_entry) const;
+  void start_join(NodeId peer, Joining::Part part);
+  void continue_join();
+  void merge_tail(RecoveryEntries message);
+  void end_join();
 
   // takeover_source.cpp
   /// Returns none if no answer qualifies. A source needs its head, and a generation that is not excluded.
@@ -108,11 +134,13 @@ class Takeover {
   ReplicaLog& log_;
   const Placement& placement_;
   const GenerationEntry generation_;
-  std::variant<Sealing, Confirming, Fetching, Adoption> phase_;
+  std::variant<Sealing, Confirming, Fetching, Joining, Adoption> phase_;
   /// Increases with each confirmation.
   uint32_t round_ = 0;
   std::map<NodeId, SealAnswer> answers_;
   std::set<NodeId> asked_nodes_;
+  /// The tail holders for which a join has been tried.
+  std::set<NodeId> joined_nodes_;
   /// By a log's generation and a compared entry: if the log lacks it, the term in which that log continues.
   std::map<std::pair<uint32_t, EntryId>, std::optional<Term>> missing_entries_;
   std::set<uint32_t> excluded_generations_;
