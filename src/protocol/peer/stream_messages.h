@@ -201,6 +201,8 @@ struct SubscribeAccepted {
   std::vector<OutputCut> cuts;
   /// Set if Subscribe::resume_bundle has moved `first_bundle` past the latest join point.
   std::optional<BundleIndex> skipped_join_point;
+  /// The indexes of the outputs that have a caption track.
+  std::vector<uint8_t> caption_outputs;
 };
 
 /// When the units of a bundle reached an ingest, at the latest. The channel's delays count from then.
