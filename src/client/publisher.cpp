@@ -102,7 +102,7 @@ class Publisher::Impl {
     ++session_.attempt;
     is_request_hedged_ = is_streaming_;
     if (options_.is_backup) server.send(PublishAsWaitingBackup{awaited_incarnation_});
-    if (seal_term_ > settled_.term) server.send(PublishSeal{seal_term_});
+    if (seal_.term > (has_incarnation() ? settled_.term : Term{})) server.send(seal_);
     server.send(PublishRequest{.channel = options_.channel.to_client_format(),
                                .token = options_.renew_token
                                             ? options_.renew_token(options_.channel.name, options_.token)
@@ -133,9 +133,17 @@ class Publisher::Impl {
     apply_progress(ack.progress);
   }
 
-  void handle_message(const PublishTerm& message) { settled_.term = std::max(settled_.term, message.term); }
+  void handle_message(const PublishTerm& message) {
+    leader_term_ = message.term;
+    settled_.term = has_incarnation() ? std::max(settled_.term, message.term) : message.term;
+  }
 
-  void handle_message(const PublishSeal& seal) { seal_term_ = std::max(seal_term_, seal.term); }
+  void handle_message(const PublishSeal& seal) {
+    if (seal.incarnation != seal_.incarnation || seal.term > seal_.term) seal_ = seal;
+    connection_.send(seal_);
+  }
+
+  bool has_incarnation() const { return session_.resumed_incarnation != ChannelId::none; }
 
   void handle_message(const PublishReplayRequest& request) {
     for (StampedUnit& stamped : ring_.list_units(request))
@@ -166,8 +174,7 @@ class Publisher::Impl {
 
   void handle_message(const PublishAccepted& accepted) {
     // Resending to another incarnation could output a unit twice.
-    const bool is_expected = session_.resumed_incarnation == ChannelId::none ||
-                             accepted.incarnation == session_.resumed_incarnation;
+    const bool is_expected = !has_incarnation() || accepted.incarnation == session_.resumed_incarnation;
     if (!is_expected || connection_.is_accepted()) {
       throw ProtocolError(
           fmt::format("unexpected PublishAccepted for incarnation={}", to_integer(accepted.incarnation)));
@@ -178,6 +185,8 @@ class Publisher::Impl {
     // 3. The acceptance arrives, with less progress than is acknowledged.
     // No unit is lost, so the publisher only asks again.
     if (std::exchange(is_request_hedged_, false) && is_behind(accepted.progress)) return reconnect_after(0us);
+    // The request of a hedge may also have preceded the seal.
+    if (accepted.incarnation == seal_.incarnation && leader_term_ < seal_.term) return reconnect_after(0us);
     session_.resumed_incarnation = accepted.incarnation;
     awaited_incarnation_ = ChannelId::none;
     has_been_accepted_ = true;
@@ -253,7 +262,6 @@ class Publisher::Impl {
   void restart_session() {
     session_ = {.id = generate_session_id(), .first_sequence = settled_.end_sequence};
     settled_ = {.end_sequence = session_.first_sequence};
-    seal_term_ = {};
     rejected_ranges_.clear();
     ring_ = {};
   }
@@ -311,7 +319,9 @@ class Publisher::Impl {
   ChannelId awaited_incarnation_ = ChannelId::none;
   /// See PublishRequest.
   SettledInput settled_;
-  Term seal_term_{};
+  PublishSeal seal_;
+  /// Of the last PublishTerm.
+  Term leader_term_{};
   PerSource<std::optional<SourceTime>> acknowledged_timestamps_;
 
   UnitWindow window_;

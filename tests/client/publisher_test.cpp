@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/client/replay_messages.h"
+#include "protocol/client/seal_message.h"
 #include "simulation/simulation.h"
 
 namespace tracksplit {
@@ -29,6 +30,7 @@ struct ScriptedIngest {
   void record_frame(const Frame& frame) {
     if (frame.type == PublishUnit::type) sequences.push_back(decode<PublishUnit>(frame.body).unit.sequence);
     if (frame.type == PublishEnd::type) ++end_count;
+    if (frame.type == PublishSeal::type) seal_terms.push_back(decode<PublishSeal>(frame.body).term);
   }
 
   SimulatedRuntime& host;
@@ -36,20 +38,42 @@ struct ScriptedIngest {
   std::unique_ptr<Connection> connection;
   PeriodicTimer heartbeat_timer;
   std::vector<uint64_t> sequences;
+  std::vector<Term> seal_terms;
   size_t end_count = 0;
 };
 
-TEST(PublisherTest, HedgeGetsNoInputBetweenItsTermAndItsAcceptance) {
-  Simulation simulation(1);
-  ScriptedIngest first(simulation, "first");
-  ScriptedIngest second(simulation, "second");
-  Publisher publisher(simulation.add_host("publisher"), {.addresses = {"first:1", "second:1"}}, {});
-  const auto send_message = [&](ScriptedIngest& ingest, const auto& message) {
+class PublisherTest : public testing::Test {
+ protected:
+  PublisherTest() { simulation.run_for(20ms); }
+
+  void send_message(ScriptedIngest& ingest, const auto& message) {
     ASSERT_NE(ingest.connection, nullptr);
     ingest.connection->send(message);
     simulation.run_for(20ms);
-  };
-  simulation.run_for(20ms);
+  }
+
+  Simulation simulation{1};
+  ScriptedIngest first{simulation, "first"};
+  ScriptedIngest second{simulation, "second"};
+  Publisher publisher{simulation.add_host("publisher"), {.addresses = {"first:1", "second:1"}}, {}};
+};
+
+TEST_F(PublisherTest, SealIsConfirmedAndRefusesTheAcceptanceOfAnEarlierHedge) {
+  const Term seal_term{100};
+  send_message(first, PublishAccepted{ChannelId{1}});
+  send_message(first, SwitchServer{"second:1"});
+  send_message(first, PublishSeal{seal_term, ChannelId{1}});
+  EXPECT_THAT(first.seal_terms, ElementsAre(seal_term));
+  EXPECT_THAT(second.seal_terms, IsEmpty());
+
+  ASSERT_TRUE(publisher.publish({}));
+  send_message(second, PublishTerm{Term{1}});
+  send_message(second, PublishAccepted{ChannelId{1}});
+  EXPECT_THAT(second.sequences, IsEmpty());
+  EXPECT_THAT(second.seal_terms, ElementsAre(seal_term));
+}
+
+TEST_F(PublisherTest, HedgeGetsNoInputBetweenItsTermAndItsAcceptance) {
   send_message(first, PublishAccepted{ChannelId{1}});
   ASSERT_TRUE(publisher.publish({}));
   send_message(first, SwitchServer{"second:1"});

@@ -4,11 +4,13 @@
 
 namespace tracksplit {
 
-/// Tells a publisher with PublishRequest::settled of a takeover, before that can cut the log. The publisher
-/// sends it before each later PublishRequest, and no leader before `term` then acknowledges its units.
+/// Tells a publisher with PublishRequest::settled of a takeover. The publisher sends it back at once, which
+/// permits a cut of the log, and before each later PublishRequest. No leader of `incarnation` before `term`
+/// then acknowledges its units.
 struct PublishSeal {
   static constexpr MessageType type = 39;
   Term term{};
+  ChannelId incarnation = ChannelId::none;
 };
 
 }  // namespace tracksplit

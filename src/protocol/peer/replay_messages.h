@@ -25,6 +25,9 @@ struct ReplayOffer {
   bool is_ended = false;
   /// The ingest can pass a request on to the publisher.
   bool has_publisher_ring = false;
+  /// Set if the publisher has resumed without SettledInput, so that only its next unit of a source reveals a
+  /// cut. See PublishRequest::acknowledged_timestamps.
+  std::optional<PerSource<std::optional<SourceTime>>> reported_timestamps;
 };
 
 /// Answered by ReplayUnits and one ReplayEnd.

@@ -71,6 +71,7 @@ class LeaderStream {
   Term get_min_term() const { return std::max(seal_term_, get_leader_term()); }
   /// See IngestSealed.
   std::optional<SourceTime> get_released_bound() const;
+  SessionHistory& get_history() { return *history_; }
   const StreamKey& get_key() const { return key_; }
   /// Null while the stream is closed.
   Link* get_link() const { return link_; }

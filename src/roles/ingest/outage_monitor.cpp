@@ -18,17 +18,34 @@ void OutageMonitor::record_progress() {
 void OutageMonitor::follow_entry() {
   if (!takeovers_.follow_entry()) return;
   stream_.seal(takeovers_.get_generation_term());
-  takeovers_.confirm_seal(stream_.get_released_bound());
+  confirm_seal();
+}
+
+void OutageMonitor::record_seal(Term term) {
+  stream_.get_history().record_seal(term);
+  confirm_seal();
+}
+
+bool OutageMonitor::awaits_publisher_seal() const {
+  return stream_.get_history().awaits_seal(takeovers_.get_generation_term()) &&
+         takeovers_.is_seal_requested();
+}
+
+void OutageMonitor::confirm_seal() {
+  if (context_.histories.may_confirm_seal(stream_.get_key().channel, stream_.get_history(), takeovers_))
+    takeovers_.confirm_seal(stream_.get_released_bound());
 }
 
 OutageMonitor::Verdict OutageMonitor::check_progress(Duration backlog) {
   if (!stream_.is_awaiting_progress()) last_progress_time_ = context_.runtime.get_observed_time();
-  if (stream_.get_leader_term() < takeovers_.get_generation_term())
-    takeovers_.confirm_seal(stream_.get_released_bound());
+  if (stream_.get_leader_term() < takeovers_.get_generation_term()) confirm_seal();
   const Duration silence = std::min(get_time_without_progress(), takeovers_.get_generation_age());
-  // A log that commits too slowly counts as stalled.
-  takeovers_.report_stall(std::max({silence, stream_.get_in_flight_time(), backlog}),
-                          stream_.get_leader_term(), stream_.was_accepted());
+  // The request of a publisher that does not answer would keep that of its successor from being granted.
+  if (!awaits_publisher_seal() || !takeovers_.is_seal_overdue()) {
+    // A log that commits too slowly counts as stalled.
+    takeovers_.report_stall(std::max({silence, stream_.get_in_flight_time(), backlog}),
+                            stream_.get_min_term(), stream_.was_accepted());
+  }
   if (silence >= context_.options.links.heartbeat_interval)
     return judge_outage(context_.leaders.describe_outage(stream_.get_key().channel, silence));
   is_switch_advised_ = false;

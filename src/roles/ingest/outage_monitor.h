@@ -22,6 +22,11 @@ class OutageMonitor {
   void record_log_behind() { takeovers_.set_log_behind(true); }
   /// Seals the stream if the directory has a new generation. Call it at each change of the entry.
   void follow_entry();
+  /// The publisher has sent a PublishSeal with `term`.
+  void record_seal(Term term);
+  /// A takeover cannot cut the log before the publisher has confirmed a PublishSeal.
+  bool awaits_publisher_seal() const;
+  Duration get_generation_age() const { return takeovers_.get_generation_age(); }
   /// Call it periodically. `backlog` is how long input has waited to be sent to the leader.
   Verdict check_progress(Duration backlog);
   Duration get_time_without_progress() const {
@@ -29,6 +34,7 @@ class OutageMonitor {
   }
 
  private:
+  void confirm_seal();
   Verdict judge_outage(const ChannelOutage& outage);
 
   IngestContext& context_;

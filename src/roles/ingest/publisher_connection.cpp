@@ -192,22 +192,38 @@ void PublisherConnection::attach_channel(ChannelId channel) {
   }
   set_state(State::awaiting_leader);
   attachment_.emplace(context_, id_, channel, request_, is_backup(), *writer_);
-  if (is_resuming()) attachment_->stream.seal(seal_term_);
+  if (early_seal_.incarnation == channel) {
+    attachment_->stream.seal(early_seal_.term);
+    attachment_->monitor.record_seal(early_seal_.term);
+  }
+  send_seal_if_due();
   if (conflict_) attachment_->stream.mark_as_probe();
   for (const PublishKeptCue& kept : std::exchange(early_cues_, {})) attachment_->cues.handle_message(kept);
   attachment_->open_closed_stream();
 }
 
-// This ingest may fail with its seal, and the publisher may then reach one that only knows the replaced
-// mergers.
 void PublisherConnection::handle_channel_change() {
-  const ChannelEntry* entry = context_.directory.find_channel(attachment_->get_channel());
-  if (entry != nullptr && request_.settled && state_ == State::accepted &&
-      entry->get_generation_term() > seal_term_) {
-    seal_term_ = entry->get_generation_term();
-    send(PublishSeal{seal_term_});
-  }
   attachment_->monitor.follow_entry();
+  send_seal_if_due();
+}
+
+// This ingest may fail with its seal, and the publisher may then reach one that only knows the replaced
+// mergers. Any message ends a publisher's hedge, so one that is not accepted gets only a seal that is needed.
+void PublisherConnection::send_seal_if_due() {
+  const ChannelEntry* entry = context_.directory.find_channel(attachment_->get_channel());
+  if (entry == nullptr || !request_.settled || entry->get_generation_term() <= sent_seal_term_ ||
+      (state_ != State::accepted && !attachment_->monitor.awaits_publisher_seal()))
+    return;
+  sent_seal_term_ = entry->get_generation_term();
+  send(PublishSeal{sent_seal_term_, entry->id});
+}
+
+void PublisherConnection::handle_message(PublishSeal&& message) {
+  if (!attachment_) {
+    early_seal_ = message;
+  } else if (message.incarnation == attachment_->get_channel()) {
+    attachment_->monitor.record_seal(message.term);
+  }
 }
 
 void PublisherConnection::report_conflict() {
@@ -401,6 +417,10 @@ void PublisherConnection::check_leader() {
     return;
   }
 
+  // The confirmation waits behind units that may not be read before the takeover has ended.
+  if (is_reading_paused_ && attachment_->monitor.awaits_publisher_seal() &&
+      attachment_->monitor.get_generation_age() >= context_.options.links.get_retry_delay())
+    return close_with_error({.code = ErrorCode::unavailable, .message = "a takeover needs the seal first"});
   if (attachment_->relay.is_awaited()) {
     // The answer waits behind units that cannot be read before the replay has ended.
     if (is_reading_paused_)

@@ -72,7 +72,7 @@ class PublisherConnection {
   void handle_message(PublishRequest&& request);
   void handle_message(PublishUnit&& message);
   void handle_message(PublishEnd&&);
-  void handle_message(PublishSeal&& message) { seal_term_ = message.term; }
+  void handle_message(PublishSeal&& message);
   void handle_message(PublishReplayUnit&& message);
   void handle_message(PublishReplayEnd&& message);
   void handle_message(PublishCue&& message);
@@ -86,6 +86,7 @@ class PublisherConnection {
   void authorize_request(const std::optional<TokenVerdict>& verdict);
   void handle_resolution(const std::variant<ChannelId, Error>& result);
   void attach_channel(ChannelId channel);
+  void send_seal_if_due();
   /// True if `unit` shows that the log has lost units of a publisher which does not send SettledInput.
   bool reveals_cut(const Unit& unit) const;
   ArrivalStamp stamp_arrival() { return {context_.clocks.read_own_clock(), access_.is_delay_enforced()}; }
@@ -125,8 +126,9 @@ class PublisherConnection {
   std::optional<PublisherWriter> writer_;
   State state_ = State::awaiting_request;
   PublishRequest request_;
-  /// The last PublishSeal, in either direction.
-  Term seal_term_{};
+  /// The last one that has preceded the attachment.
+  PublishSeal early_seal_;
+  Term sent_seal_term_{};
   NameWatch name_watch_;
   PublisherAccess access_{context_.directory, context_.options.publish_policy};
   BackupWait backup_;

@@ -38,6 +38,20 @@ void SessionHistories::handle_log_behind(ChannelId channel) {
   }
 }
 
+bool SessionHistories::may_confirm_seal(ChannelId channel, const SessionHistory& history,
+                                        const TakeoverRequester& takeovers) const {
+  const Term term = takeovers.get_generation_term();
+  if (history.awaits_seal(term)) return false;
+  // A backup or a restarted encoder must be able to replace a publisher that has stopped.
+  if (takeovers.is_seal_overdue()) return true;
+  return std::none_of(sessions_.lower_bound({channel, 0}), sessions_.upper_bound({channel, UINT64_MAX}),
+                      [&](const auto& item) {
+                        const Session& other = item.second;
+                        return other.is_connected() && other.history->was_accepted() &&
+                               other.history->awaits_seal(term);
+                      });
+}
+
 bool SessionHistories::update_closed_session(ChannelId channel, Session& session) {
   const SessionHistory& history = *session.history;
   const ChannelEntry* entry = environment_.directory.find_channel(channel);
@@ -49,9 +63,10 @@ bool SessionHistories::update_closed_session(ChannelId channel, Session& session
   (lacks_majority ? closure.outage_time : closure.majority_time) = now;
 
   closure.takeovers.follow_entry();
-  closure.takeovers.confirm_seal(history.get_last_timestamp());
   // A publisher may continue a live stream at another ingest, so only that one may cause a cut.
   const bool is_final = history.is_ended() || entry->state == ChannelState::stopping;
+  if (is_final || may_confirm_seal(channel, history, closure.takeovers))
+    closure.takeovers.confirm_seal(history.get_last_timestamp());
   closure.takeovers.report_stall(is_final ? now - closure.majority_time : 0us, history.get_settled().term,
                                  /*is_publishing=*/false);
   // Otherwise the takeover waits for the next publisher.

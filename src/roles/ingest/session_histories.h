@@ -23,6 +23,10 @@ class SessionHistories {
   void handle_message(Link& link, const PayloadRequest& request) const;
   /// Concerns the histories that no connection holds.
   void handle_log_behind(ChannelId channel);
+  /// False while a publisher could still move to the mergers that the latest generation replaces, and get
+  /// acknowledgements there that a cut would void. `history` is that of the session which would confirm.
+  bool may_confirm_seal(ChannelId channel, const SessionHistory& history,
+                        const TakeoverRequester& takeovers) const;
   void handle_tick();
   size_t count_payload_bytes() const;
 

@@ -18,9 +18,13 @@ void SessionHistory::advance_end(const PerSource<uint64_t>& end_sequence) {
 void SessionHistory::apply_request(const PublishRequest& request) {
   offer_.session_id = request.session.id;
   offer_.first_sequence = request.session.first_sequence;
+  can_confirm_seal_ = request.settled.has_value();
   if (request.session.resumed_incarnation == ChannelId::none) return;
   was_accepted_ = true;
-  if (!request.settled) return;
+  if (!request.settled) {
+    offer_.reported_timestamps = request.acknowledged_timestamps;
+    return;
+  }
   SettledInput& settled = offer_.settled;
   advance_end(request.settled->end_sequence);
   settled.term = std::max(settled.term, request.settled->term);
@@ -55,6 +59,8 @@ void SessionHistory::add_unit(StampedUnit stamped, Duration timestamp_offset, In
   if (!ring_.add_unit(std::move(stamped), now)) return;
   offer_.settled.timestamp_offset = timestamp_offset;
   offer_.last_timestamps[source] = timestamp;
+  if (offer_.reported_timestamps == PerSource<std::optional<SourceTime>>{})
+    offer_.reported_timestamps.reset();
 }
 
 void SessionHistory::add_abandoned_unit(StampedUnit stamped) {

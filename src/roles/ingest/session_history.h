@@ -25,6 +25,13 @@ class SessionHistory {
   /// ones.
   void settle_before(const Unit& unit, Duration timestamp_offset);
 
+  /// The publisher has sent a PublishSeal with `term`.
+  void record_seal(Term term) { seal_term_ = std::max(seal_term_, term); }
+  /// The publisher can confirm a PublishSeal, and may not know of `term` yet.
+  bool awaits_seal(Term term) const {
+    return can_confirm_seal_ && std::max(seal_term_, offer_.settled.term) < term;
+  }
+
   /// Keeps a confirmed cue. Returns false if it has that cue.
   bool add_cue(const Cue& cue) { return cues_.add_cue(cue, get_last_timestamp()); }
   const CueRing& get_cues() const { return cues_; }
@@ -55,6 +62,8 @@ class SessionHistory {
   /// By sequence.
   PerSource<std::map<uint64_t, StampedUnit>> abandoned_units_;
   size_t abandoned_byte_count_ = 0;
+  Term seal_term_{};
+  bool can_confirm_seal_ = false;
   bool was_accepted_ = false;
 };
 

@@ -25,9 +25,15 @@ Link* TakeoverRequester::find_link(NodeId merger) const {
   return found == links.end() ? nullptr : *found;
 }
 
-void TakeoverRequester::confirm_seal(std::optional<SourceTime> released_bound) const {
+bool TakeoverRequester::is_seal_requested() const {
   const GenerationEntry* generation = find_pending_generation();
-  if (generation == nullptr || generation->ingest != environment_.directory.get_self_id()) return;
+  return generation != nullptr && generation->term == generation_term_ &&
+         generation->ingest == environment_.directory.get_self_id();
+}
+
+void TakeoverRequester::confirm_seal(std::optional<SourceTime> released_bound) const {
+  if (!is_seal_requested()) return;
+  const GenerationEntry* generation = find_pending_generation();
   if (Link* link = find_link(generation->get_recovery_leader()))
     link->send(IngestSealed{channel_, generation->term, released_bound});
 }

@@ -29,6 +29,12 @@ class TakeoverRequester {
   /// See LogBehind. A new generation clears it.
   void set_log_behind(bool is_log_behind) { is_log_behind_ = is_log_behind; }
 
+  /// A takeover is in progress, and only this ingest's seal permits a cut.
+  bool is_seal_requested() const;
+  /// A publisher that runs would have confirmed that seal by now.
+  bool is_seal_overdue() const {
+    return is_seal_requested() && get_generation_age() >= environment_.timing.get_reply_timeout();
+  }
   /// A takeover is in progress at a recovery leader that this ingest reaches.
   bool reaches_recovery_leader() const;
   Term get_generation_term() const { return generation_term_; }
