@@ -102,6 +102,7 @@ void Feed::create_cache(const SubscribeAccepted& accepted) {
   }
   format_ = accepted.format;
   languages_ = accepted.languages;
+  caption_outputs_ = accepted.caption_outputs;
 }
 
 void Feed::handle_message(const EncodedVideoPart& part, std::optional<BundleArrival> arrival) {

@@ -114,6 +114,7 @@ class Feed {
   const BundleCache* get_cache() const { return cache_ ? &*cache_ : nullptr; }
   MediaFormat get_format() const { return format_; }
   const std::vector<std::string>& get_languages() const { return languages_; }
+  const std::vector<uint8_t>& get_caption_outputs() const { return caption_outputs_; }
   /// The duration of the last join point's frame; very long before the first.
   Duration get_frame_interval() const { return frame_interval_; }
   /// The cache holds the last bundle of the stream.
@@ -159,6 +160,7 @@ class Feed {
   std::map<RenditionIndex, FragmentCache> fragments_;
   MediaFormat format_ = MediaFormat::synthetic;
   std::vector<std::string> languages_;
+  std::vector<uint8_t> caption_outputs_;
   Duration frame_interval_ = max_unit_duration;
   bool is_ended_ = false;
   bool is_replaced_ = false;

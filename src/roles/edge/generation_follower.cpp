@@ -65,8 +65,10 @@ ReadResult splice_viewer(ViewerPosition& position, const Generations& generation
     }
     timestamps = {bound, bound, bound};
   }
-  // Without a caption's timestamp, the search could stop after the bundle that announces the lost captions.
-  const bool may_lack_captions = position.has_read_archive() && !timestamps.caption;
+  // Without a caption's timestamp, the search could stop after the first captions, or the notice of their
+  // loss.
+  const bool may_lack_captions =
+      !timestamps.caption && std::ranges::count(position.get_feed().get_caption_outputs(), output_index) != 0;
   position.start_generation(generations.get_latest(), {first_bundle - margin_size, first_bundle}, timestamps);
   if (may_lack_captions) position.end_search(position.get_margin_start());
   return ReadAgain{};

@@ -101,6 +101,7 @@ class RelayServer::Subscriber final : public FeedReader {
         accepted.backlog_end = std::max(accepted.backlog_end, *join_point + 1);
     }
     accepted.playout_delay = cache.get_schedule().get_playout_delay();
+    accepted.caption_outputs = feed_.get_caption_outputs();
     accepted.cuts = feed_.get_generations().get_cuts();
     if (subscription_.resume_bundle && can_skip_join_point(cache) &&
         find_latest_join_point(cache) < first_index)

@@ -24,6 +24,7 @@ std::vector<uint64_t> list_sequences(uint64_t first, uint64_t end) {
 struct Playback {
   void add_bundle(const Bundle& bundle, Duration time) {
     for (const OutputUnit& packet : bundle.audio.packets) packets.push_back(packet.unit.sequence);
+    for (const OutputUnit& caption : bundle.audio.captions) captions.push_back(caption.unit.sequence);
     for (const OutputUnit& frame : bundle.video.frames) {
       const std::string_view text = frame.unit.payload.as_text();
       const std::string_view name = text.substr(0, text.find('<'));
@@ -43,6 +44,7 @@ struct Playback {
   std::vector<uint64_t> frames;
   std::vector<Duration> frame_times;
   std::vector<uint64_t> packets;
+  std::vector<uint64_t> captions;
   /// Each with the number of frames before it.
   std::vector<std::pair<size_t, LostRange>> losses;
   std::vector<ErrorCode> interruptions;
@@ -317,6 +319,15 @@ TEST_P(TakeoverViewerTest, FramesWhoseKeyframeIsNotRetainedAreNamedAsLost) {
                      LostRange{Source::video, get_scripted_time(sequence), get_scripted_time(sequence + 1)});
   };
   EXPECT_THAT(playback.losses, ElementsAre(make_loss(88), make_loss(89)));
+}
+
+TEST_P(TakeoverViewerTest, ViewerWithoutACaptionGetsOneThatTheNewGenerationHasInAnEarlierBundle) {
+  channel.caption_index = 20;
+  const Playback& playback = start_playback();
+  stall_at(100);
+  take_over(second_generation, 0, 100);
+  expect_each_unit_from(playback, 0);
+  EXPECT_THAT(playback.captions, ElementsAre(20));
 }
 
 TEST_P(TakeoverViewerTest, LossOfLaggingCaptionsIsNamed) {

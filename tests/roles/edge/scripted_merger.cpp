@@ -35,10 +35,12 @@ Bundle ScriptedChannel::make_log_bundle(ChannelId channel, BundleIndex index, si
   OutputUnit frame = make_unit(Source::video, sequence,
                                get_name(index) + "<" + get_name(index - 1) + " " + std::string(10'000, 'v'));
   if (index % join_interval == 0) frame.unit.flags |= unit_flags::keyframe;
-  return {
+  Bundle bundle{
       .index = index,
       .audio = {.packets = {make_unit(Source::audio, sequence, get_name(index) + languages[output_index])}},
       .video = {.frames = {frame}}};
+  if (!cuts.empty() && index == caption_index) bundle.audio.captions = bundle.audio.packets;
+  return bundle;
 }
 
 void ScriptedChannel::cut_log(ChannelId generation, BundleIndex shared_end,
@@ -80,7 +82,9 @@ void ScriptedMerger::handle_message(Link& link, const Subscribe& request) {
                               {},
                               0,
                               channel.hold_time,
-                              channel.cuts});
+                              channel.cuts,
+                              std::nullopt,
+                              channel.caption_index ? std::vector<uint8_t>{0, 1} : std::vector<uint8_t>{}});
   const bool is_cached = first + ScriptedChannel::cached_bundle_count > last_index;
   const Instant start_time = runtime_.now() + (is_cached ? 0us : channel.disk_read_time);
   subscriptions_.push_back(

@@ -37,6 +37,8 @@ struct ScriptedChannel {
   std::vector<OutputCut> cuts;
   /// The log lacks this many frames and packets before the first bundle after the last cut.
   BundleIndex lost_count = 0;
+  /// If set, the outputs have captions, and this bundle of the last cut has the only one.
+  std::optional<BundleIndex> caption_index;
   bool is_private = false;
   /// How long from now each further bundle is due. Its value at the subscription is the playout delay.
   Duration hold_time{};
