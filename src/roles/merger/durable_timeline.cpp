@@ -17,35 +17,114 @@ void DurableTimeline::follow_entry(const ChannelEntry& entry) {
   previous_end_ = entry.previous_end;
 }
 
-void DurableTimeline::log_possible_loss() {
-  if (!log_.input.is_timeline_unconfirmed || floor_ <= log_.input.find_last_timestamp()) return;
-  LossRecord loss;
-  for (const Source source : all_sources) {
-    if (log_.has_source(source)) loss.ranges.push_back({source, log_.get_loss_start(source), *floor_});
-  }
-  log_.append(std::move(loss));
+// The coordinators may have failed before they stored the first limit. See reserve_timestamp.
+SourceTime DurableTimeline::find_floor(SourceTime timestamp) const {
+  return floor_.value_or(find_reservation_end(log_.input.find_last_timestamp().value_or(timestamp)));
 }
 
-std::optional<SourceTime> DurableTimeline::skip_to_floor() {
-  if (!log_.input.is_timeline_unconfirmed) return std::nullopt;
-  const std::optional<SourceTime> last_timestamp = log_.input.find_last_timestamp();
-  if (floor_ <= last_timestamp) {
+void DurableTimeline::log_losses(const PerSource<std::optional<SourceTime>>& ends) {
+  LossRecord loss;
+  for (const Source source : all_sources) {
+    if (const SourceTime start = log_.get_loss_start(source); log_.has_source(source) && start < ends[source])
+      loss.ranges.push_back({source, start, *ends[source]});
+  }
+  if (!loss.ranges.empty()) log_.append(std::move(loss));
+}
+
+void DurableTimeline::skip_to(SourceTime time) {
+  const SourceTime last_timestamp = log_.input.find_last_timestamp().value_or(time);
+  for (const Source source : all_sources) {
+    if (time > log_.input.sources[source].gap_until) log_.append(GapRecord{source, time});
+  }
+  log_.append(TimelineConfirmationRecord{time - last_timestamp, time});
+}
+
+void DurableTimeline::log_possible_loss() {
+  const SourceTime floor = find_floor(SourceTime(max_timestamp_magnitude));
+  if (log_.input.is_timeline_unconfirmed && floor > log_.input.find_last_timestamp())
+    log_losses({floor, floor});
+}
+
+std::optional<SourceTime> DurableTimeline::find_lost_session_end() const {
+  std::optional<SourceTime> end;
+  if (log_.has_unit() || log_.input.replaced_session_ids.empty()) return end;
+  for (const Source source : all_sources) {
+    const SourceTime gap_until = log_.input.sources[source].gap_until;
+    if (log_.has_source(source) && gap_until != SourceTime::min())
+      end = std::max(end, std::optional(gap_until));
+  }
+  return end;
+}
+
+std::optional<SourceTime> DurableTimeline::skip_to_floor(SourceTime first_timestamp) {
+  const InputState& input = log_.input;
+  if (!input.is_timeline_unconfirmed) return find_lost_session_end();
+  // It was accepted before the cut, and has told this leader of any acknowledgement.
+  const bool is_first_session = !has_started() && input.replaced_session_ids.empty() &&
+                                get_generation_number(input.session_term) < input.cut_generation_number;
+  const SourceTime floor = find_floor(first_timestamp);
+  if (is_first_session || floor <= input.find_last_timestamp()) {
     log_.append(TimelineConfirmationRecord{});
     return std::nullopt;
   }
-  log_possible_loss();
-  for (const Source source : all_sources) {
-    if (*floor_ > log_.input.sources[source].gap_until) log_.append(GapRecord{source, *floor_});
+  log_losses({floor, floor});
+  skip_to(floor);
+  return floor;
+}
+
+void DurableTimeline::handle_offer(const ReplayOffer& offer) {
+  const InputState& input = log_.input;
+  if (!offer.reported_timestamps || offer.session_id != input.session_id || input.cut_generation_number == 0)
+    return;
+  const auto& reported = *offer.reported_timestamps;
+  if (!reported.video && !reported.audio && !input.is_timeline_unconfirmed) return;
+  if (!resumption_ || resumption_->session_id != offer.session_id) {
+    resumption_ = {
+        .session_id = offer.session_id,
+        .logged_timestamps = {input.sources.video.last_timestamp, input.sources.audio.last_timestamp}};
   }
-  log_.append(TimelineConfirmationRecord{*floor_ - last_timestamp.value_or(*floor_), *floor_});
-  return floor_;
+  // A publisher can report any value.
+  const SourceTime floor = find_floor(SourceTime(max_timestamp_magnitude));
+  for (const Source source : all_sources) {
+    auto& end = resumption_->acknowledged_ends[source];
+    if (reported[source]) end = std::max(end, std::optional(std::min(*reported[source], floor - 1us) + 1us));
+  }
+}
+
+std::optional<SourceTime> DurableTimeline::log_unrevealed_loss() {
+  const InputState& input = log_.input;
+  const std::optional<Resumption> resumption = std::exchange(resumption_, std::nullopt);
+  if (!resumption || resumption->session_id != input.session_id) return std::nullopt;
+  PerSource<std::optional<SourceTime>> ends = resumption->acknowledged_ends;
+  if (!ends.video && !ends.audio) {
+    const auto has_continued = [&](Source source) {
+      return input.sources[source].last_timestamp != resumption->logged_timestamps[source];
+    };
+    // A source that has continued shows how far the other one can have come.
+    const std::optional<SourceTime> bound = std::ranges::any_of(all_sources, has_continued)
+                                                ? input.find_last_timestamp()
+                                                : find_floor(SourceTime{});
+    for (const Source source : all_sources) {
+      if (!has_continued(source)) ends[source] = bound;
+    }
+  }
+  log_losses(ends);
+  return std::max(ends.video, ends.audio);
+}
+
+void DurableTimeline::prepare_next_session() {
+  // Otherwise skip_to_floor covers more.
+  if (log_.input.is_timeline_unconfirmed) return;
+  const std::optional<SourceTime> last_timestamp = log_.input.find_last_timestamp();
+  if (const auto end = log_unrevealed_loss(); end && *end - 1us > last_timestamp) skip_to(*end);
 }
 
 // After a cut, a restarted encoder continues at the limit in the directory, even if this leader is only cut
 // off. A limit that this leader has not seen yet is at least as high as the one that the first committed unit
 // asked for.
 bool DurableTimeline::reserve_timestamp(SourceTime timestamp) {
-  const std::optional<SourceTime> last_timestamp = log_.input.find_last_timestamp();
+  std::optional<SourceTime> last_timestamp = log_.input.find_last_timestamp();
+  if (last_timestamp) last_timestamp = std::max(*last_timestamp, log_.input.last_skip.skip_end);
   if (timestamp < limit_.value_or(last_timestamp ? find_reservation_end(*last_timestamp) : SourceTime::max()))
     return true;
   unreserved_timestamp_ = timestamp;

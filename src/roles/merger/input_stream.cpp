@@ -83,6 +83,7 @@ void InputStream::start_session(Link& link, const OpenInput& request) {
             backups_.handle_request(link.get_peer(), request, has_backlog, runtime_.get_observed_time()))
       return link.send(*answer);
   }
+  timeline_.prepare_next_session();
   log_.append(SessionRecord{request.session.id, request.session.first_sequence, log_.term});
   gaps_.start_session(request.is_backup);
   replace_publisher(link, request, /*is_resumed=*/false);
@@ -117,6 +118,7 @@ void InputStream::replace_publisher(Link& link, const OpenInput& request, bool i
 
 void InputStream::handle_message(Link& link, const ReplayOffer& message) {
   payloads_.handle_offer(link, message);
+  timeline_.handle_offer(message);
   replay_.handle_message(link, message);
   if (!replay_.is_active() || !publisher_) return;
   close_previous_stream();
@@ -192,7 +194,10 @@ void InputStream::admit_units() {
     if (const auto* error = std::get_if<Error>(&outcome)) return disconnect_ingest(*error);
     if (std::get<UnitLogger::Outcome>(outcome) == UnitLogger::Outcome::logged) pause_timer_.record_unit();
   }
-  if (!queue.has_units() && is_ending && !is_successor_waiting()) log_.append(EndRecord{});
+  if (!queue.has_units() && is_ending && !is_successor_waiting()) {
+    timeline_.log_unrevealed_loss();
+    log_.append(EndRecord{});
+  }
   if (log_.state.get_next_index() != next_index) publisher_->progress.queue_progress(log_.state);
 }
 
@@ -264,7 +269,11 @@ void InputStream::end_stream() {
   is_end_deferred_ = is_replay_pending();
   if (input_.is_ended || is_end_deferred_) return;
   // A session that an ingest has replayed is taken to be complete.
-  if (!replay_.has_confirmed_session()) timeline_.log_possible_loss();
+  if (replay_.has_confirmed_session()) {
+    timeline_.log_unrevealed_loss();
+  } else {
+    timeline_.log_possible_loss();
+  }
   log_.append(EndRecord{});
   if (publisher_) publisher_->progress.queue_progress(log_.state);
 }

@@ -16,7 +16,8 @@ void ReplayLogger::log_session() {
 
   for (const Source source : all_sources) {
     std::optional<SourceTime> end;
-    if (input.has_session_offset && offer_.last_timestamps[source])
+    // The first session has the offset 0.
+    if ((input.has_session_offset || !timeline_.has_started()) && offer_.last_timestamps[source])
       end = *offer_.last_timestamps[source] + 1us;
     skip_units(source, offer_.settled.end_sequence[source], end);
     if (follows_cut_session_[source] && log_.has_source(source))

@@ -61,7 +61,7 @@ bool UnitLogger::log_takeover_offset(const InputQueue& queue, bool is_complete) 
 
 void UnitLogger::log_timestamp_offset(const Unit& first_unit, const Unit* second_unit) {
   if (log_.input.has_session_offset) return;
-  const std::optional<SourceTime> floor = timeline_.skip_to_floor();
+  const std::optional<SourceTime> floor = timeline_.skip_to_floor(first_unit.timestamp);
   // The second source of an empty log may start earlier than the first.
   const Duration first_offset = floor ? *floor + max_source_lag - first_unit.timestamp : requested_offset_;
   log_.append(TimestampOffsetRecord{

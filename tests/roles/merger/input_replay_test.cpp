@@ -395,6 +395,39 @@ TEST_F(InputReplayTest, EndWithoutAnOfferNamesWhatTheCutMayHaveLost) {
                                          LostRange{Source::audio, get_time(9) + 1us, floor}));
 }
 
+TEST_F(InputReplayTest, RestartedEncoderFollowsACutTailAlthoughTheDirectoryHasNoLimit) {
+  entry = {.id = channel};
+  start_leader(10);
+  start_new_session(2);
+  EXPECT_GE(get_input().sources.video.last_timestamp, floor);
+  EXPECT_THAT(get_input().rejected, IsEmpty());
+  EXPECT_THAT(list_losses(), ElementsAre(LostRange{Source::video, get_time(9) + 1us, floor},
+                                         LostRange{Source::audio, get_time(9) + 1us, floor}));
+}
+
+TEST_F(InputReplayTest, FirstSessionKeepsItsTimestampsIfTheCutPrecedesItsFirstUnit) {
+  entry = {.id = channel};
+  log.append(SessionRecord{1, {}, old_term});
+  start_leader(0);
+  resume_session(1);
+  send_live_units(0);
+  EXPECT_EQ(get_input().sources.video.last_timestamp, SourceTime{});
+  EXPECT_THAT(list_losses(), IsEmpty());
+}
+
+TEST_F(InputReplayTest, EndNamesOnlyTheSourceThatAPublisherWithoutAReplayHasNotContinued) {
+  start_leader(10);
+  input->handle_message(link, ReplayOffer{.stream = open_stream,
+                                          .session_id = 1,
+                                          .reported_timestamps = {{get_time(12), get_time(9)}}});
+  resume_session(1);
+  input->handle_message(link, InputUnit{open_stream, make_unit(Source::audio, 10)});
+  input->handle_message(link, EndInput{open_stream});
+  tick_for(100ms);
+  EXPECT_TRUE(get_input().is_ended);
+  EXPECT_THAT(list_losses(), ElementsAre(LostRange{Source::video, get_time(9) + 1us, get_time(12) + 1us}));
+}
+
 TEST_F(InputReplayTest, UnitBeforeTheReplayedOnesIsRefused) {
   start_leader(0);
   offer_units(make_offer(20), 0);

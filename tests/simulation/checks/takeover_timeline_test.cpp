@@ -36,7 +36,8 @@ class TakeoverTimelineTest : public ScriptedRunTest {
     if (is_backup) client.connection->send(PublishAsBackup{});
     client.connection->send(PublishRequest{
         .channel = {.name = "talk", .rates = {.audio = {20ms, 16}}, .playout_delay = playout_delay},
-        .session = session});
+        .session = session,
+        .acknowledged_timestamps = {.audio = reported_timestamp}});
     EXPECT_TRUE(
         run->get_simulation().run_until([&] { return is_backup || client.accepted || client.error; }, 10s));
     return client;
@@ -174,9 +175,53 @@ class TakeoverTimelineTest : public ScriptedRunTest {
     return backup;
   }
 
+  /// Kills the replicas, and restarts the ingests.
+  void lose_every_copy() {
+    kill_mergers(3);
+    for (SimulatedNode* ingest : get_cluster().list_nodes(Role::ingest)) {
+      SimulatedCluster::kill_node(*ingest);
+      get_cluster().start_node(*ingest);
+    }
+    run_for(200ms);
+  }
+
+  /// A new viewer that reads the whole broadcast is told that the packets of session 1 are lost.
+  void expect_announced_loss() {
+    std::vector<LostRange> ranges;
+    const Viewer reader(get_workload().get_viewer_host(),
+                        {.addresses = get_cluster().list_client_addresses(Role::edge),
+                         .channel = "talk",
+                         .cursor = Cursor{get_cluster().find_entry(incarnation)->generations.back().id, 0}},
+                        {.on_loss = [&](const UnitsLost& loss) { ranges = loss.ranges; }});
+    run_for(3s);
+    ASSERT_EQ(ranges.size(), 1);
+    EXPECT_LE(ranges[0].first_timestamp, SourceTime{});
+    EXPECT_GT(ranges[0].end_timestamp, last_timestamp);
+    EXPECT_EQ(get_cluster().find_entry(incarnation)->announced_loss_end, ranges[0].end_timestamp);
+  }
+
+  /// Session 1 publishes while no coordinator runs, and then every copy of its units is lost.
+  void lose_unreported_start() {
+    start_run();
+    Client& client = connect_client({.id = 1});
+    watch_channel(client);
+    run_for(500ms);
+    SimulatedNode& coordinator = *get_cluster().list_nodes(Role::coordinator).front();
+    SimulatedCluster::kill_node(coordinator);
+    send_packets(client, 0, 0s);
+    ASSERT_EQ(release_times.size(), packet_count);
+    client.connection.reset();
+    lose_every_copy();
+    get_cluster().start_node(coordinator);
+    run_for(3s);
+    ASSERT_FALSE(get_cluster().find_entry(incarnation)->timeline_limit);
+  }
+
+  static constexpr SourceTime last_timestamp{1980ms};
   static constexpr uint64_t packet_count = 100;
   ChannelId incarnation = ChannelId::none;
   Duration playout_delay{};
+  std::optional<SourceTime> reported_timestamp;
   std::deque<Client> clients;
   std::map<SourceTime, Duration> release_times;
   std::optional<Viewer> viewer;
@@ -257,13 +302,49 @@ TEST_F(TakeoverTimelineTest, SessionKeepsItsOffsetIfTheBackupIsNotCutOff) {
 
 TEST_F(TakeoverTimelineTest, SessionWithoutAReplayContinuesIfEveryCopyOfItsUnitsIsLost) {
   publish_first_session();
-  kill_mergers(3);
-  for (SimulatedNode* ingest : get_cluster().list_nodes(Role::ingest)) {
-    SimulatedCluster::kill_node(*ingest);
-    get_cluster().start_node(*ingest);
-  }
-  run_for(200ms);
+  lose_every_copy();
   EXPECT_EQ(expect_continuation().progress.timestamp_offset, 0s);
+}
+
+TEST_F(TakeoverTimelineTest, LastUnitsAreAnnouncedIfTheSessionOnlyResumesToEnd) {
+  publish_first_session();
+  lose_every_copy();
+  continue_session(1).connection->send(PublishEnd{});
+  expect_announced_loss();
+}
+
+TEST_F(TakeoverTimelineTest, ReportedTimestampEndsTheLossIfTheSessionOnlyResumesToEnd) {
+  publish_first_session();
+  lose_every_copy();
+  reported_timestamp = last_timestamp;
+  continue_session(1).connection->send(PublishEnd{});
+  expect_announced_loss();
+  EXPECT_EQ(get_cluster().find_entry(incarnation)->announced_loss_end, last_timestamp + 1us);
+}
+
+TEST_F(TakeoverTimelineTest, NextSessionFollowsTheLostUnitsOfOneThatHasResumedWithoutAUnit) {
+  publish_first_session();
+  lose_every_copy();
+  reported_timestamp = last_timestamp;
+  continue_session(1).connection.reset();
+  reported_timestamp.reset();
+  send_packets(connect_client({.id = 2}), 0, 0s);
+  expect_announced_loss();
+  EXPECT_EQ(release_times.size(), 2 * packet_count);
+  EXPECT_LT(release_times.rbegin()->first, SourceTime(20s));
+}
+
+TEST_F(TakeoverTimelineTest, FirstUnitsAreAnnouncedIfNoCoordinatorHasStoredThemAndTheEncoderRestarts) {
+  ASSERT_NO_FATAL_FAILURE(lose_unreported_start());
+  send_packets(connect_client({.id = 2}), 0, 0s);
+  expect_announced_loss();
+  EXPECT_EQ(release_times.size(), 2 * packet_count);
+}
+
+TEST_F(TakeoverTimelineTest, FirstUnitsAreAnnouncedIfNoCoordinatorHasStoredThemAndTheSessionResumes) {
+  ASSERT_NO_FATAL_FAILURE(lose_unreported_start());
+  EXPECT_EQ(expect_continuation().progress.timestamp_offset, 0s);
+  expect_announced_loss();
 }
 
 TEST_F(TakeoverTimelineTest, SessionCannotGoBackInTime) {
