@@ -64,6 +64,8 @@ class Feed {
   /// A later generation has cut this feed's log. It gets no further part, and releases those that it has.
   /// Its readers learn that from notify_all_readers.
   void mark_replaced();
+  /// For a feed of an archive: a holder that is not lost has been skipped, and may have further bundles.
+  void mark_unanswered_holder() { has_unanswered_holder_ = true; }
 
   /// Returns the subscription that continues this feed.
   Subscribe make_subscription(uint64_t serial);
@@ -110,6 +112,7 @@ class Feed {
   /// Valid with a cache.
   const Generations& get_generations() const { return generations_; }
   bool is_replaced() const { return is_replaced_; }
+  bool has_unanswered_holder() const { return has_unanswered_holder_; }
   /// Null until a subscription has been accepted.
   const BundleCache* get_cache() const { return cache_ ? &*cache_ : nullptr; }
   MediaFormat get_format() const { return format_; }
@@ -164,6 +167,7 @@ class Feed {
   Duration frame_interval_ = max_unit_duration;
   bool is_ended_ = false;
   bool is_replaced_ = false;
+  bool has_unanswered_holder_ = false;
   bool includes_references_ = false;
   std::map<std::tuple<ViewerProtocol, size_t, BundleIndex, RenditionIndex, BundleEdit>, SharedFramesPointer>
       edited_frames_;

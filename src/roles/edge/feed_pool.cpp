@@ -25,6 +25,8 @@ constexpr Duration cursor_request_timeout = 3 * default_timing.get_reply_timeout
 /// Feeds without readers are kept for this long, because viewers of a channel tend to arrive together.
 constexpr Duration unused_live_feed_timeout = 5s;
 constexpr Duration unused_replay_feed_timeout = 500ms;
+/// The viewers of an HLS packager follow its probe at once. Nothing follows a thumbnail.
+constexpr Duration unused_probe_feed_timeout = 2 * maintenance_interval;
 
 }  // namespace
 
@@ -69,8 +71,16 @@ Feed& FeedPool::get_live_feed(const ChannelEntry& channel, bool has_cursor,
   if (route == nullptr)
     return add_feed(channel, std::nullopt, [&](Feed& feed) { feed.set_resume_bundle(resume_bundle); });
   route->last_use_time = runtime_.get_observed_time();
+  route->is_probe = false;
   if (has_cursor) route->cursor_demand_end_time = runtime_.now() + cursor_request_timeout;
   return *route->feed;
+}
+
+Feed& FeedPool::get_probe_feed(const ChannelEntry& channel) {
+  if (const Route* route = find_live_route(channel.id)) return *route->feed;
+  Feed& feed = add_feed(channel, std::nullopt);
+  find_live_route(channel.id)->is_probe = true;
+  return feed;
 }
 
 Feed* FeedPool::get_replay_feed(const ChannelEntry& channel, BundleIndex index, bool needs_references,
@@ -376,7 +386,10 @@ void FeedPool::replace_feeds(const SubscribeAccepted& accepted) {
 
 void FeedPool::handle_close(Route& route, const Error& error) {
   route.link = LinkId::none;
-  if (route.holders) return ask_next_holder(route);
+  if (route.holders) {
+    if (error.code == ErrorCode::capacity_exhausted) route.feed->mark_unanswered_holder();
+    return ask_next_holder(route);
+  }
   if (route.relay != NodeId::none) return bypass_relay(route);
   if (error.code == ErrorCode::cursor_expired) return route.feed->fail_readers(error);
   leaders_.report_unavailable(route.feed->get_channel());
@@ -430,8 +443,8 @@ void FeedPool::maintain_feeds() {
     if (Route* live_route =
             feed.is_replaced() && feed.has_readers() ? find_live_route(feed.get_channel()) : nullptr)
       live_route->last_use_time = now;
-    if (now - route.last_use_time <
-        (feed.get_range() ? unused_replay_feed_timeout : unused_live_feed_timeout)) {
+    const Duration live_timeout = route.is_probe ? unused_probe_feed_timeout : unused_live_feed_timeout;
+    if (now - route.last_use_time < (feed.get_range() ? unused_replay_feed_timeout : live_timeout)) {
       ++item;
       continue;
     }

@@ -38,6 +38,8 @@ class FeedPool {
   /// A new feed omits the bundles before `resume_bundle` if it can.
   Feed& get_live_feed(const ChannelEntry& channel, bool has_cursor,
                       std::optional<BundleIndex> resume_bundle = {});
+  /// Returns the live feed, for one look at its latest bundles. A new one is not kept for later viewers.
+  Feed& get_probe_feed(const ChannelEntry& channel);
   /// The live feed of `channel` reads from another edge.
   bool is_relayed(ChannelId channel) const;
   /// Returns a replay feed whose range contains `index`, or null at max_replay_count. With
@@ -75,6 +77,8 @@ class FeedPool {
     bool is_tracking_leader = false;
     /// A leader has accepted a subscription since then.
     bool has_reached_leader = false;
+    /// Only get_probe_feed has returned the feed.
+    bool is_probe = false;
     /// Set while the subscriptions go to these instead of a leader.
     std::optional<HolderSequence> holders;
     /// The open subscription, if `link` is set.

@@ -24,6 +24,8 @@ void ViewerPosition::start_reading(ChannelId channel, std::optional<BundleIndex>
   } else {
     request_.last_timestamps = {};
   }
+  if (is_packager() && !request_.cursor)
+    return attach_to_feed(context_.feeds.get_probe_feed(*context_.directory.find_channel(channel)));
   const bool is_resuming = first_bundle && !is_packager();
   if (Feed* feed =
           is_resuming ? context_.feeds.find_replaced_feed(channel, {generation_, *first_bundle}) : nullptr)
