@@ -22,7 +22,7 @@ UniqueDescriptor connect_to_edge(EventLoop& loop,
 EdgeExports::EdgeExports(NodeRunner& runner, std::function<void(std::unique_ptr<Connection>)> accept_viewer)
     : stores_(runner.get_config().stores),
       host_(
-          runner.get_loop(), stores_,
+          runner.get_loop(), runner.get_directory(), stores_,
           {.connect = std::bind_front(connect_to_edge, std::ref(runner.get_loop()), std::move(accept_viewer)),
            .send_report =
                [&runner](const ReportExports& report) { runner.get_directory().send_export_message(report); },

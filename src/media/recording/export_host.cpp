@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <random>
 
+#include "adapters/directory/export_revocation.h"
 #include "base/net/loop_thread.h"
 #include "media/recording/pusher.h"
 #include "media/recording/recorder.h"
@@ -92,8 +93,10 @@ class ExportHost::Export {
   std::jthread thread_;
 };
 
-ExportHost::ExportHost(Runtime& runtime, const ObjectStores& stores, ExportHostOptions options)
-    : stores_(stores),
+ExportHost::ExportHost(Runtime& runtime, const Directory& directory, const ObjectStores& stores,
+                       ExportHostOptions options)
+    : directory_(directory),
+      stores_(stores),
       options_(std::move(options)),
       report_timer_(runtime, export_report_interval, [this] { send_report(); }) {}
 
@@ -112,7 +115,23 @@ void ExportHost::assign_exports(const AssignExports& assignment) {
   for (auto& [key, stopped] : previous) stopped_exports_.emplace_back(std::move(stopped))->request_stop();
 }
 
+// A store fences an earlier recorder, but an RTMP server cannot tell which of two pushers is the current one.
+void ExportHost::stop_pushes() {
+  AssignExports remaining;
+  for (const auto& [key, running] : exports_) {
+    const ExportLease& lease = running->get_lease();
+    if (std::holds_alternative<PushTask>(lease.task)) {
+      spdlog::warn("a push stops, because this edge has lost its lease: channel={:?} output={:?}",
+                   lease.channel, key.output);
+    } else {
+      remaining.leases.push_back(lease);
+    }
+  }
+  assign_exports(remaining);
+}
+
 void ExportHost::send_report() {
+  if (are_export_leases_revoked(directory_)) stop_pushes();
   stopped_exports_.remove_if([](const std::unique_ptr<Export>& stopped) { return stopped->has_returned(); });
   if (exports_.empty()) return;
   ReportExports report;

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "adapters/directory/directory.h"
 #include "base/net/runtime.h"
 #include "media/recording/export_context.h"
 
@@ -16,11 +17,12 @@ struct ExportHostOptions {
 };
 
 /// Runs the exports that the coordinator has leased to an edge, each on a thread of its own. They continue
-/// while no coordinator is reachable.
+/// while no coordinator is reachable, except for the pushes after are_export_leases_revoked.
 class ExportHost {
  public:
-  /// `stores` must outlive it.
-  ExportHost(Runtime& runtime, const ObjectStores& stores, ExportHostOptions options);
+  /// `directory` and `stores` must outlive it.
+  ExportHost(Runtime& runtime, const Directory& directory, const ObjectStores& stores,
+             ExportHostOptions options);
   ~ExportHost();
 
   void assign_exports(const AssignExports& assignment);
@@ -28,8 +30,10 @@ class ExportHost {
  private:
   class Export;
 
+  void stop_pushes();
   void send_report();
 
+  const Directory& directory_;
   const ObjectStores& stores_;
   const ExportHostOptions options_;
   std::map<ExportKey, std::unique_ptr<Export>> exports_;
