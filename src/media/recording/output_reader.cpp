@@ -12,15 +12,17 @@ constexpr int poll_timeout_ms = 100;
 /// Nobody waits for a single bundle, and each wake-up costs more than packaging it.
 constexpr Duration batch_interval = 100ms;
 constexpr Duration reconnect_delay = 200ms;
+constexpr Duration archive_retry_delay = 500ms;
 constexpr int max_error_count = 10;
 
 }  // namespace
 
 OutputReader::OutputReader(const ExportContext& context, std::string language,
-                           std::optional<ReadPosition> position)
+                           std::optional<ReadPosition> position, ArchivePolicy should_await_archive)
     : context_(context),
       language_(std::move(language)),
-      position_(position.value_or(ReadPosition{{context.lease.key.incarnation, latest_join_bundle}})) {
+      position_(position.value_or(ReadPosition{{context.lease.key.incarnation, latest_join_bundle}})),
+      should_await_archive_(std::move(should_await_archive)) {
   open_connection();
 }
 
@@ -94,6 +96,15 @@ std::optional<OutputReader::Event> OutputReader::handle_frame(const Frame& frame
       return WatchEnded{};
     case WatchAccepted::type:
       position_.cursor = decode<WatchAccepted>(frame.body).cursor;
+      return std::nullopt;
+    case ArchiveUnavailable::type:
+      if (should_await_archive_ && should_await_archive_(decode<ArchiveUnavailable>(frame.body))) {
+        socket_ = {};
+        std::this_thread::sleep_for(archive_retry_delay);
+        context_.throw_if_stopped();
+        error_count_ = 0;
+        open_connection();
+      }
       return std::nullopt;
     case Error::type:
       handle_error(decode<Error>(frame.body));

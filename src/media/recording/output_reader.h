@@ -28,9 +28,12 @@ class WatchError : public std::runtime_error {
 class OutputReader {
  public:
   using Event = std::variant<FeedDescription, PositionedBundle, UnitsLost, WatchEnded>;
+  /// Returns true to ask for the archive again, and false to continue without it.
+  using ArchivePolicy = std::function<bool(const ArchiveUnavailable&)>;
 
   /// An empty `language` selects the first output. Without `position`, it starts at the latest keyframe.
-  OutputReader(const ExportContext& context, std::string language, std::optional<ReadPosition> position);
+  OutputReader(const ExportContext& context, std::string language, std::optional<ReadPosition> position,
+               ArchivePolicy should_await_archive = nullptr);
 
   /// Returns nothing if no event has arrived. A FeedDescription precedes the first bundle. Throws WatchError.
   std::optional<Event> read_event();
@@ -49,6 +52,7 @@ class OutputReader {
   const ExportContext& context_;
   std::string language_;
   ReadPosition position_;
+  ArchivePolicy should_await_archive_;
   UniqueDescriptor socket_;
   FrameSplitter splitter_;
   CueReceiver cues_;

@@ -1,5 +1,7 @@
 #include "media/recording/recorder.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/net/monotonic_clock.h"
 #include "media/recording/recording_playlist.h"
 
@@ -87,12 +89,13 @@ void Recorder::record_broadcast() {
 
 void Recorder::read_outputs() {
   std::deque<OutputReader> readers;
+  const OutputReader::ArchivePolicy policy = std::bind_front(&Recorder::should_await_archive, this);
   const std::optional<FeedDescription> description =
-      read_description(readers.emplace_back(context_, "", entry_.checkpoints.front()));
+      read_description(readers.emplace_back(context_, "", entry_.checkpoints.front(), policy));
   if (!description) return;
   entry_.checkpoints.resize(description->languages.size(), entry_.checkpoints.front());
   for (size_t index = 1; index < description->languages.size(); ++index)
-    readers.emplace_back(context_, description->languages[index], entry_.checkpoints[index]);
+    readers.emplace_back(context_, description->languages[index], entry_.checkpoints[index], policy);
   RecordingPackager packager(entry_, *description);
   context_.report_progress(entry_.summary);
 
@@ -121,6 +124,15 @@ void Recorder::read_outputs() {
     append_entry();
     throw;
   }
+}
+
+bool Recorder::should_await_archive(const ArchiveUnavailable& notice) {
+  if (!archive_wait_.should_wait(notice, read_monotonic_clock())) return false;
+  if (std::exchange(awaited_end_, notice.end_timestamp) != notice.end_timestamp) {
+    spdlog::warn("a recording waits for the mergers of a lost log: channel={:?} timeout_s={}",
+                 context_.lease.channel, task_.archive_timeout / 1s);
+  }
+  return true;
 }
 
 void Recorder::read_batch(std::deque<OutputReader>& readers, RecordingPackager& packager) const {

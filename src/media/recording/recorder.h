@@ -1,5 +1,6 @@
 #pragma once
 
+#include "media/recording/archive_wait.h"
 #include "media/recording/output_reader.h"
 #include "media/recording/recording_packager.h"
 
@@ -21,6 +22,7 @@ class Recorder {
   void append_entry();
   void record_broadcast();
   void read_outputs();
+  bool should_await_archive(const ArchiveUnavailable& notice);
   /// Waits if no output has anything.
   void read_batch(std::deque<OutputReader>& readers, RecordingPackager& packager) const;
   /// Returns a position after `expired` that the log still has.
@@ -36,6 +38,9 @@ class Recorder {
   /// Of the consecutive attempts that the log has refused as expired.
   int expired_count_ = 0;
   ReadPosition expired_position_;
+  ArchiveWait archive_wait_{task_.archive_timeout};
+  /// Of the last archive whose absence was logged.
+  std::optional<SourceTime> awaited_end_;
 };
 
 }  // namespace tracksplit

@@ -32,10 +32,12 @@ void shift_bundle(Bundle& bundle, Duration offset) {
 }
 
 /// Starts black video and silence.
-Bundle make_filler_bundle(Duration time) {
+Bundle make_filler_bundle(Duration time, std::optional<Duration> unix_offset) {
   const Unit frame{
       .flags = unit_flags::withheld, .timestamp = SourceTime(time - to_media_time({})), .duration_us = 1000};
-  return {.video = {.frames = {{.unit = frame}}}};
+  Bundle bundle{.video = {.frames = {{.unit = frame}}}};
+  bundle.timeline = TimelineState{.unix_offset = unix_offset};
+  return bundle;
 }
 
 }  // namespace
@@ -62,7 +64,15 @@ RecordingPackager::RecordingPackager(IndexEntry& entry, FeedDescription descript
 }
 
 void RecordingPackager::add_bundle(size_t output_index, PositionedBundle next) {
-  package_bundles(output_index, outputs_[output_index].references.add_bundle(std::move(next)));
+  Output& output = outputs_[output_index];
+  for (const Source source : all_sources) {
+    const auto& units = source == Source::video ? next.bundle.video.frames : next.bundle.audio.packets;
+    if (units.empty()) continue;
+    const Unit& last = units.back().unit;
+    Duration& end = output.received_ends[source];
+    end = std::max(end, to_media_time(last.timestamp) + last.get_duration());
+  }
+  package_bundles(output_index, output.references.add_bundle(std::move(next)));
 }
 
 void RecordingPackager::package_bundles(size_t output_index, std::vector<PositionedBundle> bundles) {
@@ -72,11 +82,16 @@ void RecordingPackager::package_bundles(size_t output_index, std::vector<Positio
 void RecordingPackager::package_bundle(size_t output_index, const ReadPosition& position, Bundle bundle) {
   Output& output = outputs_[output_index];
   const std::optional<MediaSpan> span = get_media_span(bundle);
-  if (!span && !output.end) return;
+  if (bundle.timeline) output.timeline = *bundle.timeline;
+  if (!output.end) {
+    // A splice can start with bundles that have only a loss notice and metadata.
+    std::ranges::move(std::exchange(bundle.cues, {}), std::back_inserter(output.early_cues));
+    if (!span) return;
+    bundle.cues = std::move(output.early_cues);
+  }
   const Duration offset = span ? choose_offset(span->start) : output.offset;
   // The time of day is sent only when it changes, and a shift changes it too.
-  if (bundle.timeline) output.timeline = *bundle.timeline;
-  if (std::exchange(output.offset, offset) != offset) bundle.timeline = output.timeline;
+  if (std::exchange(output.offset, offset) != offset || !output.end) bundle.timeline = output.timeline;
   for (const Cue& cue : bundle.cues) output.timeline.add_cue(cue);
   shift_bundle(bundle, offset);
   if (span) {
@@ -106,17 +121,20 @@ void RecordingPackager::package_bundle(size_t output_index, const ReadPosition& 
 }
 
 void RecordingPackager::add_loss(const UnitsLost& loss) {
-  if (loss.ranges.empty()) return;
-  const Duration start =
-      to_media_time(std::ranges::min(loss.ranges, {}, &LostRange::first_timestamp).first_timestamp);
-  const Duration end =
-      to_media_time(std::ranges::max(loss.ranges, {}, &LostRange::end_timestamp).end_timestamp);
   // A range can include received units, and is unbounded below after a takeover without a surviving log.
   const Duration offset = entry_.shifts.empty() ? 0us : entry_.shifts.back().offset;
-  const Duration received_end = std::max(get_recorded_end(0), outputs_.front().last_frame_time) - offset;
-  const Duration missing_start = std::max({start, received_end, to_media_time({})});
+  const Duration recorded_end = std::max(get_recorded_end(0) - offset, to_media_time({}));
+  MediaSpan missing{Duration::max(), Duration::min()};
+  for (const LostRange& range : loss.ranges) {
+    const Duration start = std::max(
+        {to_media_time(range.first_timestamp), outputs_.front().received_ends[range.source], recorded_end});
+    const Duration end = to_media_time(range.end_timestamp);
+    if (end - start > Rendition::max_absorbed_gap)
+      missing = {std::min(missing.start, start), std::max(missing.end, end)};
+  }
   // The ranges of video and audio may come in separate messages.
-  if (missing_start < end && missing_start >= entry_.last_gap_time) add_gap(end, end - missing_start, "lost");
+  if (missing.start < missing.end && missing.start >= entry_.last_gap_time)
+    add_gap(missing.end, missing.end - missing.start, "lost");
 }
 
 void RecordingPackager::finish_output(size_t output_index) {
@@ -177,9 +195,12 @@ void RecordingPackager::add_gap(Duration time, Duration duration, std::string_vi
 
 void RecordingPackager::start_output(size_t output_index, const ReadPosition& position, Duration time,
                                      Duration offset) {
+  std::optional<Duration> unix_offset = outputs_[output_index].timeline.unix_offset;
+  if (unix_offset) *unix_offset -= offset;
   for (const size_t index : list_renditions(output_index)) {
     const Duration end = get_recorded_end(index);
-    if (end > 0us && time > end + time_tolerance) add_to_rendition(index, make_filler_bundle(end));
+    if (end > 0us && time > end + time_tolerance)
+      add_to_rendition(index, make_filler_bundle(end, unix_offset));
   }
   if (output_index != 0) return;
   const Duration end = get_recorded_end(0);

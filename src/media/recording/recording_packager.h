@@ -56,10 +56,14 @@ class RecordingPackager {
     std::optional<Duration> end;
     Duration offset{};
     Duration last_frame_time = Duration::min();
+    /// In the broadcast's media time, including the bundles that `references` holds.
+    PerSource<Duration> received_ends;
     /// After its last bundle, without the offset.
     TimelineState timeline;
     /// Later than the one in the entry.
     std::deque<Checkpoint> checkpoints;
+    /// Of the bundles before its first unit.
+    std::vector<Cue> early_cues;
     bool has_new_segment = false;
     bool is_finished = false;
   };

@@ -30,6 +30,8 @@ struct RecordTask {
   RecordingLocation location;
   /// The broadcast has left the directory, so the recording ends where the edge can read no further.
   bool is_log_expired = false;
+  /// For how long after a takeover the recorder waits for the former holders; see ArchiveUnavailable.
+  Duration archive_timeout{};
 
   bool operator==(const RecordTask&) const = default;
 };
@@ -108,6 +110,17 @@ inline constexpr Duration export_report_interval = 500ms;
 struct ReportExports {
   static constexpr MessageType type = 291;
   std::vector<ExportStatus> statuses;
+};
+
+/// From an edge to one of its exports, before it continues in a later generation: a merger that has not
+/// answered may have output which that generation lacks, or has only as fallback. A request with the same
+/// cursor asks that merger again.
+struct ArchiveUnavailable {
+  static constexpr MessageType type = 294;
+  /// Of that output.
+  SourceTime end_timestamp;
+  /// Of the broadcast's latest frame, if the edge has one.
+  std::optional<SourceTime> live_timestamp;
 };
 
 struct FindRecording {

@@ -9,8 +9,18 @@ constexpr Duration read_margin = min_replay_duration * 9 / 10;
 
 }  // namespace
 
+// The bound is that of the input, so even an edge that has all released bundles is somewhat before it.
+std::optional<SourceTime> ArchiveDemand::find_replay_end(ChannelId generation) const {
+  const auto cut = std::ranges::find(cuts, generation, &OutputCut::generation);
+  if (cut == cuts.end() || !cut->released_bound ||
+      std::ranges::any_of(cut->shared_bundle_ends, [](BundleIndex end) { return end != 0; }) ||
+      *cut->released_bound - read_margin - output_delay <= std::max(received.frame, received.packet))
+    return std::nullopt;
+  return *cut->released_bound + 1us;
+}
+
 std::optional<Archive> find_archive(const ChannelEntry& channel, ChannelId generation,
-                                    const TrackTimestamps& received) {
+                                    const ArchiveDemand& demand) {
   Archive archive{generation};
   for (const GenerationEntry& entry : channel.generations) {
     if (entry.id == generation) archive.range.first_generation_number = get_generation_number(entry.term);
@@ -18,19 +28,22 @@ std::optional<Archive> find_archive(const ChannelEntry& channel, ChannelId gener
     for (const NodeId holder : entry.former_holders) {
       if (std::ranges::count(archive.holders, holder) == 0) archive.holders.push_back(holder);
     }
-    if (entry.loss_end <= std::max(received.frame, received.packet)) continue;
+    std::optional<SourceTime> end = demand.find_replay_end(entry.id);
+    if (entry.loss_end > std::max(demand.received.frame, demand.received.packet))
+      end = std::max(end, std::optional(*entry.loss_end + read_margin));
+    if (!end) continue;
     archive.range.end_generation_number = get_generation_number(entry.term);
-    archive.range.end_timestamp = *entry.loss_end + read_margin;
+    archive.range.end_timestamp = *end;
     return archive.holders.empty() ? std::nullopt : std::optional(archive);
   }
   return std::nullopt;
 }
 
 std::optional<Archive> find_later_archive(const ChannelEntry& channel, ChannelId generation,
-                                          const TrackTimestamps& received) {
+                                          const ArchiveDemand& demand) {
   for (const GenerationEntry& entry : channel.generations) {
     if (entry.id <= generation || !entry.is_established) continue;
-    if (auto archive = find_archive(channel, entry.id, received)) return archive;
+    if (auto archive = find_archive(channel, entry.id, demand)) return archive;
   }
   return std::nullopt;
 }

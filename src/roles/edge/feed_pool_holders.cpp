@@ -19,7 +19,10 @@ void FeedPool::maintain_holder(Route& route) {
     const bool has_failed = link == nullptr || !link->is_up() ||
                             std::min(feed.get_idle_time(), route.holders->get_holder_age(now)) >=
                                 links_.get_timing().close_timeout;
-    if (has_failed) return ask_next_holder(route);
+    if (has_failed) {
+      route.feed->mark_unanswered_holder();
+      return ask_next_holder(route);
+    }
     leaders_.dial_merger(link->get_peer());
   }
   if (route.link != LinkId::none) return;
@@ -55,6 +58,7 @@ void FeedPool::ask_holder(Route& route) {
     link->send(ReadHolder{archive ? std::optional(archive->range) : std::nullopt,
                           feed.make_subscription(route.serial)});
   } else if (archive && route.holders->is_exhausted()) {
+    if (route.holders->has_unreachable_holder()) feed.mark_unanswered_holder();
     feed.mark_replaced();
     feed.notify_all_readers();
   }

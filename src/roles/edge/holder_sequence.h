@@ -14,10 +14,13 @@ class HolderSequence {
   Link* find_link(LeaderTracker& leaders, const Directory& directory, Instant now) {
     for (; !is_exhausted(); advance_holder(now)) {
       const NodeEntry* node = directory.find_node(holders_[index_]);
-      if (node == nullptr || node->state == NodeState::down || node->state == NodeState::lost) continue;
-      Link* link = leaders.dial_merger(node->id);
-      if (link->is_up()) return link;
-      if (get_holder_age(now) < default_timing.silence_timeout) break;
+      if (node == nullptr || node->state == NodeState::lost) continue;
+      if (node->state != NodeState::down) {
+        Link* link = leaders.dial_merger(node->id);
+        if (link->is_up()) return link;
+        if (get_holder_age(now) < default_timing.silence_timeout) break;
+      }
+      has_unreachable_holder_ = true;
     }
     return nullptr;
   }
@@ -27,6 +30,8 @@ class HolderSequence {
     start_time_ = now;
   }
   bool is_exhausted() const { return index_ >= holders_.size(); }
+  /// find_link has skipped one that is not lost.
+  bool has_unreachable_holder() const { return has_unreachable_holder_; }
   /// The time since the previous holder has ended.
   Duration get_holder_age(Instant now) const { return now - start_time_; }
 
@@ -34,6 +39,7 @@ class HolderSequence {
   std::vector<NodeId> holders_;
   size_t index_ = 0;
   Instant start_time_;
+  bool has_unreachable_holder_ = false;
 };
 
 }  // namespace tracksplit

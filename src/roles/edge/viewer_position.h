@@ -72,6 +72,7 @@ class ViewerPosition {
   bool is_streaming() const { return state_ == State::streaming; }
   /// An HLS packager reads one generation. An export pins its incarnation, and is spliced like a viewer.
   bool is_packager() const { return writer_.is_internal() && !request_.pin_incarnation; }
+  bool is_export() const { return writer_.is_internal() && request_.pin_incarnation; }
   ChannelId get_channel() const { return channel_; }
   /// To which the next bundle belongs. None until the viewer is accepted, unless its cursor names one.
   ChannelId get_generation() const { return generation_; }

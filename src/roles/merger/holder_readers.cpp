@@ -70,7 +70,10 @@ std::optional<HolderReaders::Source> HolderReaders::choose_source(const ReadHold
 
 void HolderReaders::open(Link& link, const ReadHolder& request) {
   const StreamKey& stream = request.subscription.stream;
-  std::optional<Source> source = readers_.size() < max_reader_count ? choose_source(request) : std::nullopt;
+  if (readers_.size() >= max_reader_count)
+    return link.send(
+        CloseStream{stream, {ErrorCode::capacity_exhausted, "this merger has too many readers"}});
+  std::optional<Source> source = choose_source(request);
   if (!source) return end_stream(link, stream);
   const ChannelSnapshot snapshot = take_snapshot(source->log);
   const auto request_flush = [this] { flush_timer_->start_at(context_.runtime.now()); };

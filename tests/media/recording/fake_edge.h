@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 
+#include <atomic>
 #include <list>
 #include <thread>
 
 #include "base/net/frame_splitter.h"
 #include "base/net/socket.h"
 #include "protocol/client/cue_messages.h"
+#include "protocol/peer/export_messages.h"
 #include "protocol/peer/packager_messages.h"
 
 namespace tracksplit {
@@ -29,6 +31,9 @@ class FakeEdge {
   BundleIndex first_retained_index = 0;
   /// Precedes the first bundle of each connection.
   std::optional<UnitsLost> initial_loss;
+  /// This many connections get `archive_notice`, and then the bundles with their video withheld.
+  std::atomic<int> unavailable_count = 0;
+  ArchiveUnavailable archive_notice;
   /// Replaces WatchEnded.
   std::optional<Error> final_error;
 
@@ -49,13 +54,15 @@ class FakeEdge {
     return decode<WatchRequest>(splitter.take_frame(buffer.size()).value().body);
   }
 
-  void serve_viewer(int socket) const {
+  void serve_viewer(int socket) {
     const std::optional<WatchRequest> request = read_request(socket);
     if (!request) return;
     Cursor cursor = request->cursor.value();
     if (cursor.next_bundle == latest_join_bundle) cursor.next_bundle = bundles.size() - 1;
     if (cursor.next_bundle < first_retained_index)
       return void(send_message(socket, Error{ErrorCode::cursor_expired}));
+    const bool is_withheld = unavailable_count-- > 0;
+    if (is_withheld) send_message(socket, archive_notice);
     send_message(socket, WatchAccepted{cursor, MediaFormat::h264_aac});
     send_message(socket, FeedDescription{.languages = {"original", "es"}, .source_language = "en"});
     if (initial_loss) send_message(socket, *initial_loss);
@@ -65,6 +72,7 @@ class FakeEdge {
       for (const Cue& cue : bundle.cues) timeline.add_cue(cue);
       if (bundle.index < cursor.next_bundle) continue;
       if (!bundle.cues.empty()) send_message(socket, BundleCues{std::exchange(bundle.cues, {})});
+      if (is_withheld) bundle.video.frames.back().unit.flags = unit_flags::fallback | unit_flags::withheld;
       if (!send_message(socket, bundle)) return;
     }
     final_error ? send_message(socket, *final_error) : send_message(socket, WatchEnded{});

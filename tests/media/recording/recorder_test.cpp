@@ -18,6 +18,7 @@ using testing::HasSubstr;
 using testing::Not;
 
 constexpr size_t frame_rate = 30;
+constexpr Duration archive_timeout = 1h;
 constexpr size_t picture_size = size_t{160} * 90;
 
 struct Crash : std::exception {};
@@ -39,7 +40,7 @@ class RecorderTest : public testing::Test {
   RecordingSummary record(const std::string& name, uint64_t epoch,
                           const std::function<void(int)>& on_progress = nullptr, int max_attempt_count = 1,
                           bool is_log_expired = false) {
-    const RecordTask task{{"store", name}, is_log_expired};
+    const RecordTask task{{"store", name}, is_log_expired, archive_timeout};
     const ExportLease lease{{ChannelId{7}}, epoch, "shop", task};
     RecordingSummary summary;
     int progress_count = 0;
@@ -357,6 +358,72 @@ TEST_F(RecorderTest, CountsOnlyTheUnrecordedPartOfALostRange) {
     EXPECT_EQ(summary.gap_count, missing_s > 0 ? 1U : 0U);
     EXPECT_NEAR(to_seconds(summary.gap_duration), std::max(missing_s, 0), 0.1);
   }
+}
+
+TEST_F(RecorderTest, LostRangeOfReceivedUnitsIsNoGap) {
+  generate_broadcast(8);
+  // The packager still holds the bundles from the keyframe at 120 on.
+  for (const size_t lost_count : {0, 1, 30}) {
+    IndexEntry entry{.checkpoints = {{}}};
+    RecordingPackager packager(entry, {.languages = {"original"}});
+    for (const Bundle& bundle : std::span(edge_.bundles).first(170)) packager.add_bundle(0, {{}, bundle});
+    const SourceTime end = edge_.bundles[170 + lost_count].video.frames.back().unit.timestamp;
+    packager.add_loss({{{Source::video, SourceTime(-max_timestamp_magnitude), end}}});
+    EXPECT_EQ(entry.summary.gap_count, lost_count == 0 ? 0U : 1U);
+    EXPECT_NEAR(to_seconds(entry.summary.gap_duration) * frame_rate, lost_count, 0.1);
+  }
+}
+
+TEST_F(RecorderTest, SegmentsInAGapHaveTheTimeOfDay) {
+  generate_broadcast(20);
+  ASSERT_EQ(record_first_bundles("show", 181), 120);
+  edge_.bundles.erase(edge_.bundles.begin(), edge_.bundles.begin() + 10 * frame_rate);
+  for (BundleIndex index = 0; Bundle & bundle : edge_.bundles) bundle.index = index++;
+  const RecordingDirectory recording = open_recording("show");
+  const Duration recorded_end = recording.read_index().chunks.back()->find_track("video")->end;
+  record("show", 2);
+  expect_continuous_tracks("show");
+  const RecordingIndex index = recording.read_index();
+  for (const RecordedTrack& track : index.chunks.back()->tracks) {
+    for (const RecordedSegment* segment : index.list_segments(track.name)) {
+      if (segment->start < recorded_end) continue;
+      EXPECT_THAT(segment->date, testing::StartsWith("2020-01-01")) << track.name;
+    }
+  }
+}
+
+TEST_F(RecorderTest, FirstBundleWithoutUnitsKeepsItsTimeOfDayAndCues) {
+  generate_broadcast(8);
+  edge_.bundles.front() = {.cues = {{0xfeed, SourceTime(), CueKind::json, "{}"}}};
+  record("show", 1);
+  for (const auto& [track, playlist] : read_playlists("show"))
+    EXPECT_THAT(playlist, testing::AllOf(Not(HasSubstr("1970-")), HasSubstr("000000000000feed"))) << track;
+}
+
+TEST_F(RecorderTest, WaitsForAnArchiveUntilTheTakeoverIsTooOld) {
+  generate_broadcast(6);
+  edge_.unavailable_count = 2;
+  record("young", 1);
+  EXPECT_TRUE(decode_pictures("young/index.m3u8") == decode_source());
+
+  edge_.join_connections();
+  edge_.unavailable_count = 2;
+  edge_.archive_notice.live_timestamp = edge_.archive_notice.end_timestamp + archive_timeout;
+  EXPECT_NEAR(to_seconds(record("old", 1).duration), 6, 0.01);
+  EXPECT_THAT(read_playlists("old")["video"], HasSubstr(R"(X-CONTENT="withheld")"));
+}
+
+TEST(ArchiveWaitTest, AddsRealTimeOnlyWhileTheBroadcastDoesNotAdvance) {
+  ArchiveWait wait(60s);
+  const SourceTime end(1000s);
+  EXPECT_TRUE(wait.should_wait({end, std::nullopt}, Instant(0s)));
+  EXPECT_TRUE(wait.should_wait({end, end + 40s}, Instant(40s)));
+  EXPECT_TRUE(wait.should_wait({end, end + 40s}, Instant(59s)));
+  EXPECT_FALSE(wait.should_wait({end, end + 40s}, Instant(60s)));
+  EXPECT_FALSE(wait.should_wait({end, std::nullopt}, Instant(61s)));
+  // A later takeover has its own timeout.
+  EXPECT_TRUE(wait.should_wait({end + 500s, end + 501s}, Instant(600s)));
+  EXPECT_FALSE(wait.should_wait({end + 500s, end + 560s}, Instant(601s)));
 }
 
 TEST_F(RecorderTest, EndsWithAGapOnceTheBroadcastHasExpired) {

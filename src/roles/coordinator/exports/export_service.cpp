@@ -113,10 +113,12 @@ void ExportService::update_pushes(const ChannelEntry& channel) {
 
 void ExportService::put_recording_task(const RecordingRecord& recording) {
   const bool is_log_expired = state_.get_view().find_channel(recording.incarnation) == nullptr;
+  // The other half is for reading the output that has followed meanwhile, before it expires.
+  const Duration archive_timeout = state_.get_policy().exports.max_backlog / 2;
   leases_.put_export({recording.incarnation}, recording.channel,
                      recording.state == RecordingState::deleting
                          ? ExportTask(DeleteTask{recording.location})
-                         : RecordTask{recording.location, is_log_expired});
+                         : RecordTask{recording.location, is_log_expired, archive_timeout});
 }
 
 void ExportService::check_exports() {
