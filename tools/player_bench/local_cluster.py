@@ -37,7 +37,7 @@ class LocalCluster:
             self._table += line
         rows = re.findall(r"^(\S+-\d+) +(\d+) +(\S+)", self._table, re.MULTILINE)
         self.process_ids: dict[str, int] = {name: int(pid) for name, pid, _ in rows}
-        self._coordinators = ",".join(address for name, _, address in rows if name.startswith("coordinator"))
+        self.coordinator_addresses = {name: address for name, _, address in rows if "coordinator" in name}
 
     def get_addresses(self, service: str) -> dict[str, str]:
         """Returns each node's address for `service`, such as http, admin or rtmp."""
@@ -48,7 +48,8 @@ class LocalCluster:
         return re.findall(rf"^{role}-\d+ +\d+ +\S+ +(\S+)", self._table, re.MULTILINE)
 
     def make_command(self, *arguments: str) -> list[str]:
-        return [self._program, *arguments, f"--coordinators={self._coordinators}", *self._credentials_flags]
+        return [self._program, *arguments, f"--coordinators={','.join(self.coordinator_addresses.values())}",
+                *self._credentials_flags]
 
     def run_command(self, *arguments: str) -> str:
         return subprocess.check_output(self.make_command(*arguments), text=True)

@@ -1,24 +1,37 @@
 #!/usr/bin/env python3
-"""Measures what recording costs: an edge's CPU time and memory, and the delay of other, live channels.
+"""Measures what recording costs, and checks each recording: every frame and cue once, every language, and
+ready within 10 s. The exit status is 1 after any violation.
 
-ffmpeg publishes H.264 channels whose stages pass their input on. The benchmark measures the delay of four
-synthetic channels on the same cluster. Run it alternately with each --recorder. --store s3 needs SEAWEEDFS.
+`tracksplit bench-shard` measures and checks four synthetic channels on the same cluster. To compare their
+delay, run this alternately with each --recorder. --store s3 needs SEAWEEDFS.
 """
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
+import re
+import signal
 import subprocess
+import sys
 import tempfile
 import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from local_cluster import LocalCluster, wait_until
-from recorded_show import COPY_PIPELINE, S3_CREDENTIALS, S3Server, send_request
+from media_load import MediaLoad, add_load_arguments, read_cpu_s
+from recorded_show import S3_CREDENTIALS, S3Server, wait_for_json
+from recording_checker import Broadcast, Violation, check_recording
 
-CHANNELS_PER_ENCODER = 25
+SETTLE_TIME_S = 8
+# For the probe's start and drain, so that the load lasts for all of it.
+PROBE_MARGIN_S = 5
+MAX_READY_DELAY_S = 10
+PAUSE_DURATION_S = 5
+CUE_INTERVAL_S = 0.22
 SCENARIO = """
 name = "probe"
 seed = 1
@@ -34,103 +47,154 @@ ramp_s = 1
 """
 
 
-def read_usage(process_id: int) -> tuple[float, float]:
-    """Returns the CPU seconds and the resident MiB."""
-    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), int(fields[21]) / 256
+def read_anonymous_mib(process_id: int) -> int:
+    return int(re.findall(r"RssAnon:\s+(\d+)", Path(f"/proc/{process_id}/status").read_text())[0]) // 1024
 
 
-def measure_recording(options: argparse.Namespace, directory: Path, stack: contextlib.ExitStack) -> Any:
-    def start_process(*arguments: str) -> "subprocess.Popen[bytes]":
-        process = subprocess.Popen(arguments, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
-        stack.callback(process.wait)
-        stack.callback(process.kill)
-        return process
-
-    clip, scenario, config = (directory / name for name in ("clip.flv", "probe.toml", "config.toml"))
-    rate = f"{options.video_kbps}k"
-    subprocess.run(["ffmpeg", "-v", "error", "-f", "lavfi", "-i",
-                    "testsrc2=s=640x360:r=30,noise=alls=20:allf=t",
-                    "-f", "lavfi", "-i", "sine=r=48000", "-t", "8", "-c:v", "libx264", "-preset", "ultrafast",
-                    "-g", "60", "-b:v", rate, "-maxrate", rate, "-bufsize", rate, "-b:a", "64k", clip],
-                   check=True)
-    scenario.write_text(SCENARIO.format(duration_s=options.duration_s))
-    text = subprocess.check_output([options.program, "bench-config", scenario], text=True) + COPY_PIPELINE
-    if options.store == "s3":
-        server = stack.enter_context(contextlib.closing(S3Server(directory / "s3")))
-        (directory / "key").write_text(S3_CREDENTIALS)
-        text += f'[recording.stores.default]\nbucket_url = "{server.bucket_url}"\n'
-        text += f'credentials_file = "{directory}/key"\n'
-    config.write_text(text)
-    cluster = stack.enter_context(contextlib.closing(LocalCluster(
-        options.program, f"--config={config}", f"--data-directory={directory}/data",
-        f"--ingests={options.channel_count // 150 + 1}", f"--mergers={max(3, options.channel_count // 80)}")))
-    admin_url = f"http://{cluster.get_addresses('admin')['coordinator-0']}/v1"
-    recorder_id = cluster.process_ids["edge-0"]
-    if options.recorder == "dedicated":
-        # Admission counts on the loss of the largest one.
-        recorders = [start_process(*cluster.make_command(
-            "edge", f"--name=recorder-{index}", f"--data-directory={directory}/recorder-{index}",
-            "--exports-only",
-            "--max-exports=2000", f"--config={directory}/data/generated-config.toml", "--log-level=error"))
-            for index in range(2)]
-        recorder_id = recorders[0].pid
-        wait_until(lambda: cluster.run_command("node", "list").count("recorder-") == 2, "the recorders")
-    idle_mib = read_usage(recorder_id)[1]
-
-    names = [f"show-{index}" for index in range(options.channel_count)]
-    for name in names:
-        show: Any = {"pipeline": "copy", "languages": ["es", "fr", "pt", "it", "de"][:options.language_count],
-                     "recording": None if options.recorder == "none" else {}}
-        status, answer = send_request("PUT", f"{admin_url}/shows/{name}", show)
-        assert status == 200, answer
-    ingests = list(cluster.get_addresses("rtmp").values())
-    live_url = f"{admin_url}/shows?state=live&limit=1000"
-    for index, first in enumerate(range(0, len(names), CHANNELS_PER_ENCODER)):
-        urls = [f"rtmp://{ingests[index % len(ingests)]}/live/{name}"
-                for name in names[first:][:CHANNELS_PER_ENCODER]]
-        start_process("ffmpeg", "-v", "error", "-re", "-stream_loop", "-1", "-i", str(clip),
-                      *(argument for url in urls for argument in ("-c", "copy", "-f", "flv", url)))
-        wait_until(lambda: len(json.loads(send_request("GET", live_url)[1])["shows"]) == first + len(urls),
-                   "the broadcasts")
-    time.sleep(8)
-
-    start_time, (start_cpu_s, start_mib) = time.time(), read_usage(recorder_id)
-    subprocess.run(cluster.make_command("bench-shard", str(scenario), f"--start-time={start_time + 1}",
-                                        f"--record={directory}/shard.json",
-                                        f"--edges={cluster.list_client_addresses('edge')[0]}"),
-                   stdout=subprocess.DEVNULL)
-    cpu_s, end_mib = read_usage(recorder_id)
-    core_count = (cpu_s - start_cpu_s) / (time.time() - start_time)
-    recordings = json.loads(send_request("GET", f"{admin_url}/recordings?limit=1000")[1])["recordings"]
-    subprocess.run([options.program, "bench-merge", scenario, directory / "shard.json",
-                    f"--report={directory}/report.json"], stdout=subprocess.DEVNULL)
-    report = json.loads((directory / "report.json").read_text())
-    measured_node = "recorder-0" if options.recorder == "dedicated" else "edge-0"
-    return {"recorder": options.recorder,
-            "added_delay_ms": [report[f"added_delay_{rank}_ms"] for rank in ("p50", "p99")],
-            "violation_count": report["violation_count"], "recording_count": len(recordings),
-            "gap_count": sum(item["gap_count"] for item in recordings),
-            "min_recorded_s": min((item["duration_s"] for item in recordings), default=0),
-            "node_recording_count": sum(item["status"].get("node") == measured_node for item in recordings),
-            "node_core_count": round(core_count, 3),
-            "node_mib": [round(idle_mib), round(start_mib), round(end_mib)]}
+def post_cues(load: MediaLoad, name: str, end_time: float) -> dict[str, int]:
+    """Returns Broadcast.cues."""
+    confirmed: dict[str, int] = {}
+    while time.monotonic() < end_time:
+        key = str(len(confirmed))
+        status, answer = load.send_request("POST", f"/channels/{name}/metadata",
+                                           {"data": {"title": key}, "idempotency_key": key})
+        if status == 200:
+            confirmed[json.loads(answer)["id"]] = json.loads(answer)["at_us"]
+        time.sleep(CUE_INTERVAL_S)
+    return confirmed
 
 
-def main() -> None:
+class RecordingBenchmark:
+    def __init__(self, options: argparse.Namespace, directory: Path, stack: contextlib.ExitStack) -> None:
+        self._options, self._directory = options, directory
+        self._scenario = directory / "probe.toml"
+        self._scenario.write_text(SCENARIO.format(duration_s=options.duration_s))
+        config_text = subprocess.check_output([options.program, "bench-config", self._scenario], text=True)
+        self._server = None
+        if options.store == "s3":
+            self._server = stack.enter_context(contextlib.closing(S3Server(directory / "s3")))
+            (directory / "key").write_text(S3_CREDENTIALS)
+            config_text += (f'[recording.stores.default]\nbucket_url = "{self._server.bucket_url}"\n'
+                            f'credentials_file = "{directory}/key"\n')
+        self._load = MediaLoad(options, directory, stack, config_text, 2 if options.fault else 1)
+        self._process_ids = dict(self._load.cluster.process_ids)
+        if options.recorder == "dedicated":
+            self._start_recorders()
+        prefix = "recorder" if options.recorder == "dedicated" else "edge"
+        # Under a fault, the first of them fails.
+        self._measured_ids = [process_id for name, process_id in self._process_ids.items()
+                              if name.startswith(prefix)][bool(options.fault):]
+
+    def _start_recorders(self) -> None:
+        """Admission counts on the loss of one."""
+        cluster = self._load.cluster
+        for name in ("recorder-0", "recorder-1"):
+            self._process_ids[name] = self._load.start_process(*cluster.make_command(
+                "edge", f"--name={name}", f"--data-directory={self._directory}/{name}", "--exports-only",
+                f"--max-exports={self._options.channel_count}", "--log-level=error",
+                f"--config={self._directory}/data/generated-config.toml")).pid
+        wait_for_json(lambda: cluster.run_command("node", "list").count("recorder-") == 2, "the recorders")
+
+    def _inject_fault(self) -> None:
+        time.sleep(self._options.duration_s / 3)
+        names = [self._load.call_api("GET", "/channels/show-0")["leader"], "edge-0", "recorder-0"]
+        process_ids = [self._process_ids[name] for name in names if name in self._process_ids]
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGKILL if self._options.fault == "kill" else signal.SIGSTOP)
+        if self._options.fault == "pause":
+            time.sleep(PAUSE_DURATION_S)
+            for process_id in process_ids:
+                os.kill(process_id, signal.SIGCONT)
+
+    def _run_probe(self) -> dict[str, Any]:
+        cluster, record = self._load.cluster, self._directory / "shard.json"
+        start_time, start_cpu_s = time.time(), sum(map(read_cpu_s, self._measured_ids))
+        probe = self._load.start_process(*cluster.make_command(
+            "bench-shard", str(self._scenario), f"--start-time={start_time + 1}", f"--record={record}",
+            f"--edges={','.join(cluster.list_client_addresses('edge'))}"))
+        memory_mib = []
+        for _ in range(5):
+            memory_mib.append(sum(map(read_anonymous_mib, self._measured_ids)))
+            time.sleep(self._options.duration_s / 5)
+        core_count = (sum(map(read_cpu_s, self._measured_ids)) - start_cpu_s) / (time.time() - start_time)
+        probe.wait()
+        subprocess.run([self._options.program, "bench-merge", self._scenario, record,
+                        f"--report={self._directory}/report.json"], stdout=subprocess.DEVNULL)
+        report = json.loads((self._directory / "report.json").read_text())
+        figures = {key: report[key] for key in ("added_delay_p50_ms", "added_delay_p99_ms", "output_gap_ms")}
+        figures |= {"probe_violations": +Counter(report["violations"]),
+                    "edge_core_count": round(core_count, 3), "edge_memory_mib": memory_mib}
+        if self._options.recorder == "dedicated" and not self._options.fault:
+            figures["channels_per_recorder_core"] = round(self._options.channel_count / core_count)
+        return figures
+
+    def _list_ready_recordings(self) -> list[Any]:
+        recordings = self._load.call_api("GET", "/recordings?limit=1000")["recordings"]
+        return [item for item in recordings if item["state"] == "ready"]
+
+    def _check_recording(self, recording: Any, cues: dict[str, int]) -> list[Violation]:
+        directory = self._directory / "data/recordings" / recording["directory"]
+        if self._server:
+            self._server.download_directory(recording["directory"], directory)
+        duration_s = self._load.durations_s[recording["channel"]]
+        violations = check_recording(directory, Broadcast(duration_s, self._load.languages, cues))
+        if recording["gap_count"]:
+            violations.append(Violation("gap", f"missing_s={recording['missing_s']}"))
+        return [Violation(kind, f"{recording['channel']}: {detail}") for kind, detail in violations]
+
+    def _check_recordings(self, cues: dict[str, dict[str, int]]) -> dict[str, Any]:
+        violations = [Violation("failed_encoder", f"status={encoder.returncode}")
+                      for encoder in self._load.encoders if encoder.wait() != 0]
+        end_time = time.monotonic()
+        with contextlib.suppress(TimeoutError):
+            wait_for_json(lambda: len(self._list_ready_recordings()) == len(self._load.names),
+                          "the recordings")
+        ready_delay_s = time.monotonic() - end_time
+        if ready_delay_s > MAX_READY_DELAY_S:
+            violations.append(Violation("late_recording", f"{ready_delay_s=:.1f}"))
+        recordings = self._list_ready_recordings()
+        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+            violations += itertools.chain.from_iterable(executor.map(
+                lambda item: self._check_recording(item, cues.get(item["channel"], {})), recordings))
+        return {"checked_recording_count": len(recordings), "ready_delay_s": round(ready_delay_s, 1),
+                "checked_cue_count": sum(map(len, cues.values())),
+                "recording_violations": Counter(violation.kind for violation in violations),
+                "violation_examples": violations[:5]}
+
+    def run(self) -> dict[str, Any]:
+        options, load = self._options, self._load
+        is_recorded = options.recorder != "none"
+        load.start_broadcasts({"recording": {} if is_recorded else None},
+                              SETTLE_TIME_S + options.duration_s + PROBE_MARGIN_S)
+        time.sleep(SETTLE_TIME_S)
+        end_time = time.monotonic() + options.duration_s
+        with ThreadPoolExecutor(options.cue_channel_count + 1) as executor:
+            fault = executor.submit(self._inject_fault) if options.fault else None
+            cue_tasks = {name: executor.submit(post_cues, load, name, end_time)
+                         for name in load.names[:options.cue_channel_count]}
+            figures = {"recorder": options.recorder, **self._run_probe()}
+            if fault:
+                fault.result()
+        if is_recorded:
+            figures |= self._check_recordings({name: task.result() for name, task in cue_tasks.items()})
+        return figures
+
+
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("program")
+    add_load_arguments(parser, "320x180")
     parser.add_argument("--recorder", choices=["none", "shared", "dedicated"], default="dedicated",
                         help="shared is the viewers' edge, which takes up to 100 channels")
     parser.add_argument("--store", choices=["directory", "s3"], default="directory")
-    parser.add_argument("--channel-count", type=int, default=40)
-    parser.add_argument("--language-count", type=int, default=5)
-    parser.add_argument("--video-kbps", type=int, default=2500)
-    parser.add_argument("--duration-s", type=int, default=20)
+    parser.add_argument("--fault", choices=["kill", "pause"],
+                        help="hits a leader, a viewers' edge and a recorder at the same time")
+    parser.add_argument("--cue-channel-count", type=int, default=0, help="each gets four cues a second")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
-        print(json.dumps(measure_recording(options, Path(directory), stack)))
+        figures = RecordingBenchmark(options, Path(directory), stack).run()
+    print(json.dumps(figures))
+    return int(bool(figures["probe_violations"] or figures.get("recording_violations")))
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

@@ -2,9 +2,11 @@
 
 import json
 import os
+import re
 import socket
 import subprocess
 import urllib.error
+import urllib.parse
 import urllib.request
 from collections.abc import Callable
 from pathlib import Path
@@ -29,16 +31,16 @@ stages = [
 """
 
 
-def make_numbered_clip(path: Path, duration_s: int, size: str = "320x180") -> None:
-    """Picture N has a stripe for each bit of N + 1, so a black picture reads as zero."""
+def make_numbered_clip(path: Path, duration_s: int, size: str = "320x180", kbps: int = 0) -> None:
+    """Picture N has a stripe for each bit of N + 1, so a black picture reads as zero. Noise fills `kbps`."""
     luma = "16+200*mod(floor((N+1)/pow(2,X)),2)"
     stripes = f"nullsrc=s={BIT_COUNT}x2:r={FRAME_RATE},geq=lum='{luma}':cb=128:cr=128"
-    subprocess.run(
-        ["ffmpeg", "-nostdin", "-v", "error", "-f", "lavfi", "-i", stripes, "-f", "lavfi", "-i",
-         SPEECH_SOURCE,
-         "-t", str(duration_s), "-vf", f"scale={size}:flags=neighbor", "-c:v", "libx264", "-preset",
-         "veryfast",
-         "-tune", "zerolatency", "-g", "60", "-c:a", "aac", "-ar", "48000", str(path)], check=True)
+    video_filter = f"scale={size}:flags=neighbor" + (",noise=c0s=12:c0f=t" if kbps else "")
+    rate_arguments = f"-b:v {kbps}k -maxrate {kbps}k -bufsize {kbps // 2}k".split() if kbps else []
+    subprocess.run(["ffmpeg", "-nostdin", "-v", "error", "-f", "lavfi", "-i", stripes, "-f", "lavfi",
+                    "-i", SPEECH_SOURCE, "-t", str(duration_s), "-vf", video_filter, "-c:v", "libx264",
+                    "-preset", "veryfast", "-tune", "zerolatency", "-g", "60", *rate_arguments, "-c:a", "aac",
+                    "-ar", "48000", str(path)], check=True)
 
 
 def read_frame_numbers(url: str, stream: str = "0:v:0") -> list[int]:
@@ -113,6 +115,14 @@ class S3Server:
              "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", *arguments, self.bucket_url + target],
             stdout=subprocess.PIPE)
         return result.stdout if result.returncode == 0 else None
+
+    def download_directory(self, prefix: str, directory: Path) -> None:
+        """Copies up to 1,000 objects below `prefix`."""
+        listing = self.run_curl(f"?list-type=2&prefix={urllib.parse.quote(prefix, safe='')}") or b""
+        for key in re.findall(r"<Key>(.*?)<", listing.decode()):
+            path = directory / Path(key).relative_to(prefix)
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(self.run_curl(f"/{key}") or b"")
 
     def close(self) -> None:
         self.process.kill()

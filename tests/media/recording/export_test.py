@@ -1,7 +1,7 @@
 """Records and pushes real media on a cluster of processes, and decodes the results with ffmpeg.
 
 Usage: export_test.py TRACKSPLIT [UNITTEST_ARGUMENT...]
-The test of S3 needs SEAWEEDFS, the path of the program weed.
+The test of S3 needs SEAWEEDFS, the path of the program weed, which s3_test.sh installs.
 """
 
 import json
@@ -20,7 +20,9 @@ from urllib.parse import urljoin
 from recorded_show import (COPY_PIPELINE, FRAME_RATE, S3_CREDENTIALS, S3Server, find_free_port,
                            make_numbered_clip, read_audio_samples, read_frame_numbers, send_request,
                            wait_for_json)
+from recording_checker import check_dates
 from recording_fixture import RecordingFixture
+from tcp_proxy import TcpProxy
 from tls_proxy import TlsProxy
 
 MAX_PUSH_OUTAGE_S = 5
@@ -125,6 +127,28 @@ class RecordingTest(RecordingFixture):
         self.assertEqual(recording["gap_count"], 0)
         path = f"{self.directory}/data/recordings/{recording['directory']}/index.m3u8"
         self.check_frames(path, duration_s)
+        self.assertAlmostEqual(len(read_audio_samples(path, "0:a:1")) / 8000, duration_s, delta=0.15)
+
+    def test_lost_log_is_recorded_once_one_of_its_mergers_returns(self) -> None:
+        duration_s = 32
+        self.start_cluster("--edges=2", "--mergers=6")
+        self.call_api("PUT", "/shows/shop", {"languages": ["es"], "recording": {}, "playout_delay_ms": 2000})
+        encoder = self.start_encoder(duration_s)
+        recorder = self.wait_for_duration(10)["status"]["node"]
+        mergers = [item["name"] for item in self.call_api("GET", "/channels/shop")["members"]]
+        for name in mergers:
+            self.cluster.signal_node(name, signal.SIGSTOP)
+        self.cluster.signal_node(recorder, signal.SIGKILL)
+        wait_for_json(lambda: any("waits for the mergers" in path.read_text()
+                                  for path in self.directory.glob("data/edge-*.log")), "the successor")
+        for name in mergers:
+            self.cluster.signal_node(name, signal.SIGCONT)
+
+        recording = self.wait_for_end(encoder)
+        self.assertEqual(recording["gap_count"], 0)
+        path = f"{self.directory}/data/recordings/{recording['directory']}/index.m3u8"
+        self.check_frames(path, duration_s)
+        self.assertEqual(check_dates(self.read_media_playlist(path)), [])
         self.assertAlmostEqual(len(read_audio_samples(path, "0:a:1")) / 8000, duration_s, delta=0.15)
 
     def test_load_of_many_recordings_moves_without_a_gap(self) -> None:
@@ -320,6 +344,37 @@ class RecordingTest(RecordingFixture):
         self.assertAlmostEqual(len(read_audio_samples(str(paths[1]))) / 8000, len(second) / FRAME_RATE,
                                delta=0.2)
         self.check_logs_lack(STREAM_KEY)
+
+    def test_fence_stops_the_pusher_that_is_cut_off_from_the_coordinators(self) -> None:
+        self.start_cluster()
+        # A standby would tell the edge another way to the active coordinator.
+        coordinators = self.call_api("GET", "/cluster")["coordinators"]
+        active_name = next(item["name"] for item in coordinators if item["state"] == "active")
+        proxy = self.enterContext(TcpProxy(self.cluster.coordinator_addresses[active_name]))
+        # An edge without viewers is the first choice.
+        self.start_process(self.program, "edge", "--name=pusher", "--exports-only",
+                           f"--data-directory={self.directory}/pusher",
+                           f"--config={self.directory}/data/generated-config.toml",
+                           f"--coordinators={proxy.address}")
+        wait_for_json(lambda: "pusher" in self.cluster.run_command("node", "list"), "the edge")
+        url = f"rtmp://127.0.0.1:{find_free_port()}/live/{STREAM_KEY}"
+        path = self.directory / "received.flv"
+        server = self.start_process("ffmpeg", "-v", "fatal", "-listen", "1", "-i", url, "-c", "copy",
+                                    str(path))
+        self.call_api("PUT", "/shows/shop", {"languages": ["es"], "outputs": {"site": {"url": url}}})
+        encoder = self.start_encoder(60)
+        wait_for_json(path.exists, "the first samples")
+
+        def get_holder() -> Any:
+            return self.call_api("GET", "/shows/shop")["exports"]["outputs"]["site"].get("node")
+
+        self.assertEqual(get_holder(), "pusher")
+        proxy.cut_connections()
+        start_time = time.monotonic()
+        server.wait(30)
+        print(f"fence_delay_s={time.monotonic() - start_time:.1f}")
+        self.assertIsNone(encoder.poll())
+        self.assertEqual(get_holder(), "edge-0")
 
 
 if __name__ == "__main__":
