@@ -12,6 +12,8 @@
 6. Do forced takeovers stay rare when a zone's loss congests the network, or do they feed the congestion? What do the recovery rules gain beside them?
 7. With 6,000 channels, does admission stop where these machines' networks do, and does it refuse nothing at 2,000?
 8. What do two payload copies, placement within a zone and batched decisions gain where the network is the limit?
+9. What fills the links when a zone fails and returns, and does sending it later end the stalls? Why did one viewer wait 2 s while the largest audience joined?
+10. Does a crowd on load machines of its own join and fail over within 1 s, without a change for other channels?
 
 ## Method
 
