@@ -11,6 +11,11 @@ namespace {
 
 /// The units in flight delay the channels that stay for one more commit after a decrease.
 constexpr Duration max_lateness = max_output_delay * 4 / 5;
+/// An overload that has suspended channels, or has kept them late for max_output_delay, is not a brief one,
+/// so waiting would not pay.
+constexpr Duration max_lasting_lateness = max_lateness * 3 / 4;
+/// Batches make the lateness vary while the channels catch up, so weaker evidence needs this much.
+constexpr Duration max_catch_up_lateness = max_lateness * 7 / 8;
 /// An event loop has larger batches in flight than a disk.
 constexpr Duration min_loop_lead_time = 280ms;
 constexpr Duration min_disk_lead_time = 100ms;
@@ -35,9 +40,9 @@ size_t count_served(const std::vector<ChannelRank>& ranks, const ChannelRank& cu
 }
 
 /// `capacity` is in channels. The result rounds in favor of a small count, but stays below `capacity`, at
-/// which the node would never catch up.
+/// which the node would never catch up. Few channels are also spread unevenly over the mergers.
 size_t count_kept(double capacity) {
-  return static_cast<size_t>(std::min(capacity * kept_capacity_share + 0.75, capacity * 0.97));
+  return static_cast<size_t>(std::min(capacity * kept_capacity_share + 0.75, capacity * 0.9));
 }
 
 /// Returns by how much more than usual the lateness grows between a decrease and its effect.
@@ -106,11 +111,13 @@ void CutoffController::update_proposal(Instant now, const Conditions& conditions
   // The speed at which the channels catch up shows the spare capacity, which the ingests share.
   if (raise_time_ < decrease_time_) raise_share_ = std::clamp((sample.speed - 1) / 2, raise_share_, 1.0);
   if (sample.lateness <= max_commit_queue_time) {
+    late_start_time_.reset();
     // A lateness that already grows shows that the previous step was too large.
     if (sample.speed >= 1 - min_raise_share) raise_proposal(conditions.is_overloaded, now, list_ranks);
     return;
   }
   late_time_ = now;
+  late_start_time_ = late_start_time_.value_or(now);
   lead_time_ = estimate_lead_time(sample);
   if (sample.in_flight_time > max_progress_interval && now - decrease_time_ < max_output_delay)
     drain_end_time_ = std::max(drain_end_time_, now);
@@ -135,13 +142,13 @@ bool CutoffController::is_deadline_near(const LatenessSample& sample, bool can_m
   const Duration lost_time = sample.lateness - min_lateness_;
   if (sample.recent_speed >= max_speed || lost_time <= max_commit_queue_time / 2) return false;
   const Duration lateness = sample.lateness - sample.pause_allowance;
-  if (!is_speed_current(now)) return lateness >= max_lateness;
+  if (!is_speed_current(now)) return lateness >= max_catch_up_lateness;
   if (sample.speed >= max_speed) return false;
-  // An overload that has already suspended channels is not a brief one, so waiting would not pay. But batches
-  // make the lateness vary while the channels catch up.
   if (get_cutoff() != no_cutoff)
-    return lateness >= (lost_time > max_commit_queue_time ? max_lateness * 3 / 4 : max_lateness);
-  return lateness + (can_move_channels ? 0us : lead_time_) >= max_lateness;
+    return lateness >= (lost_time > max_commit_queue_time ? max_lasting_lateness : max_catch_up_lateness);
+  if (can_move_channels) return lateness >= max_lateness;
+  const bool is_lasting = now - late_start_time_.value_or(now) >= max_output_delay;
+  return lateness + lead_time_ >= max_lateness || (is_lasting && lateness >= max_lasting_lateness);
 }
 
 bool CutoffController::has_raise_failed(const LatenessSample& sample, Instant now) const {

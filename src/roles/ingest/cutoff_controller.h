@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <optional>
 
 #include "protocol/peer/channel_rank.h"
 #include "roles/ingest/lateness_meter.h"
@@ -72,6 +73,8 @@ class CutoffController {
   Instant raise_time_;
   /// When the proposal last fell, or channels were last late.
   Instant late_time_;
+  /// Since when channels have been late without a break.
+  std::optional<Instant> late_start_time_;
   Instant overload_time_;
   /// The share of channels that the next step adds.
   double raise_share_ = 0;

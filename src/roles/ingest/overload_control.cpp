@@ -10,7 +10,10 @@ constexpr Duration recovery_time = 3 * max_output_delay;
 }  // namespace
 
 bool OverloadControl::handle_message(NodeId merger, const MergerLag& message) {
-  return std::exchange(nodes_[merger].lag, message) != message;
+  Node& node = nodes_[merger];
+  // Pacing shortens a disk's commits until it no longer detects its limit.
+  node.has_idle_time = message == MergerLag{} ? !node.lag.lacks_disk_bandwidth : message.has_idle_time;
+  return std::exchange(node.lag, message) != message;
 }
 
 bool OverloadControl::handle_message(NodeId merger, const MergerCutoff& message) {
@@ -61,7 +64,7 @@ Duration OverloadControl::get_pause_allowance(NodeId node) const {
 
 void OverloadControl::add_sample(NodeId node, LatenessSample sample) {
   const auto found = nodes_.find(node);
-  if (found == nodes_.end()) return;
+  if (found == nodes_.end() || !found->second.lacks_capacity()) return;
   sample.pause_allowance = get_pause_allowance(node);
   found->second.controller.add_sample(sample);
 }
@@ -124,7 +127,8 @@ void OverloadControl::suspend_overdue_channel(ChannelId id, NodeId leader) {
   if (mergers.empty()) return;
   const NodeId merger = std::ranges::count(mergers, leader) != 0 ? leader : mergers.front();
   const ChannelRank rank = get_channel_rank(*channel);
-  if (rank >= get_cutoff(merger) || get_pause_allowance(merger) > 0us) return;
+  if (rank >= get_cutoff(merger) || get_pause_allowance(merger) > 0us || !nodes_.at(merger).lacks_capacity())
+    return;
   if (const std::vector<ChannelRank> ranks = list_ranks(merger); !ranks.empty() && rank > ranks.front())
     nodes_.at(merger).controller.limit_cutoff(rank, runtime_.now());
 }
@@ -135,7 +139,6 @@ SendQueue* OverloadControl::find_queue(NodeId leader, const std::vector<NodeId>&
     const ChannelEntry* channel = directory_.find_channel(id);
     return channel == nullptr ? no_cutoff : get_channel_rank(*channel);
   };
-  SendQueue& queue = queues_.try_emplace(leader, runtime_, get_rank).first->second;
   SendQueue::Conditions conditions;
   for (const NodeId merger : mergers) {
     const MergerLag& lag = nodes_.at(merger).lag;
@@ -143,6 +146,10 @@ SendQueue* OverloadControl::find_queue(NodeId leader, const std::vector<NodeId>&
     conditions.lag.is_overrunning |= lag.is_overrunning;
     conditions.has_cutoff |= get_cutoff(merger) != no_cutoff;
   }
+  // Every replica writes the same bytes, so the channels of all leaders wait for the same disks. Only one
+  // queue can serve the oldest of their units first.
+  const NodeId key = conditions.waits_for_disk() ? std::ranges::min(mergers) : leader;
+  SendQueue& queue = queues_.try_emplace(key, runtime_, get_rank).first->second;
   queue.set_conditions(conditions);
   return &queue;
 }
@@ -150,6 +157,14 @@ SendQueue* OverloadControl::find_queue(NodeId leader, const std::vector<NodeId>&
 ChannelRank OverloadControl::get_cutoff(NodeId node) const {
   const auto found = nodes_.find(node);
   return found == nodes_.end() ? no_cutoff : found->second.controller.get_cutoff();
+}
+
+const OverloadControl::Node* OverloadControl::find_limiting_node(NodeId merger) const {
+  const auto found = nodes_.find(merger);
+  // An overrun may be the start of a shortage, which the utilization shows only later.
+  return found != nodes_.end() && (found->second.lacks_capacity() || found->second.lag.is_overrunning)
+             ? &found->second
+             : nullptr;
 }
 
 std::vector<NodeId> OverloadControl::list_limiting_mergers(const std::vector<NodeId>& replicas,
@@ -160,7 +175,7 @@ std::vector<NodeId> OverloadControl::list_limiting_mergers(const std::vector<Nod
   for (const NodeId merger : replicas) {
     const NodeEntry* node = directory_.find_node(merger);
     if (node == nullptr || node->state >= NodeState::down) continue;
-    if (nodes_.contains(merger)) {
+    if (find_limiting_node(merger) != nullptr) {
       overloaded.push_back(merger);
     } else {
       ++timely_count;
@@ -168,8 +183,8 @@ std::vector<NodeId> OverloadControl::list_limiting_mergers(const std::vector<Nod
   }
   if (timely_count <= replicas.size() / 2) return overloaded;
   // Two followers commit without the leader's disk, but not without its loop.
-  const auto found = nodes_.find(leader);
-  if (found == nodes_.end() || (!found->second.lag.is_lagging && get_cutoff(leader) == no_cutoff)) return {};
+  const Node* node = find_limiting_node(leader);
+  if (node == nullptr || (!node->lag.is_lagging && get_cutoff(leader) == no_cutoff)) return {};
   return {leader};
 }
 

@@ -69,10 +69,16 @@ class OverloadControl {
     MergerLag lag;
     CutoffController controller;
     ChannelRank sent_proposal = no_cutoff;
+    /// Neither its loop nor its disk is saturated, so its channels are late for another reason.
+    bool has_idle_time = false;
+
+    bool lacks_capacity() const { return !has_idle_time || controller.get_cutoff() != no_cutoff; }
   };
 
   /// Lowers a merger's cutoff to the overdue channel `id`, unless that is its highest.
   void suspend_overdue_channel(ChannelId id, NodeId leader);
+  /// Returns null unless the input that waits for `merger` must be paced.
+  const Node* find_limiting_node(NodeId merger) const;
   std::vector<NodeId> list_limiting_mergers(const std::vector<NodeId>& replicas, NodeId leader) const;
   std::vector<ChannelRank> list_ranks(NodeId node) const;
   Duration get_pause_allowance(NodeId node) const;

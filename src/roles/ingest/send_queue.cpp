@@ -24,6 +24,9 @@ constexpr Duration headroom_duration = min_batch_duration;
 constexpr Duration min_in_flight_duration = 30ms;
 /// The other queues see the same spare capacity, and the results of a unit cost their time only later.
 constexpr double increase_gain = 1.0 / 3;
+/// Under a cutoff, channels catch up at most this fast while commits take the target delay. Faster ones would
+/// fill the disks that later channels wait for.
+constexpr double max_disk_catch_up_speed = 1.3;
 constexpr Duration max_acknowledgement_gap = default_timing.silence_timeout;
 constexpr Duration min_deep_shortage_lateness = 3 * max_batch_duration;
 constexpr double max_deep_shortage_speed = 0.5;
@@ -96,6 +99,11 @@ std::vector<ChannelId> SendQueue::list_overdue_channels() const {
   return channels;
 }
 
+// A queue that is further behind tolerates more delay, and so takes capacity from those of other ingests.
+Duration SendQueue::compute_target_delay() const {
+  return get_target_delay(conditions_.lag) + std::min(max_backlog_, max_output_delay) / 16;
+}
+
 void SendQueue::record_acknowledgement(Duration delay, Duration round_trip_time) {
   const Instant now = runtime_.now();
   if (!acknowledgement_time_) first_acknowledgement_time_ = now;
@@ -105,9 +113,7 @@ void SendQueue::record_acknowledgement(Duration delay, Duration round_trip_time)
   if (gap > max_acknowledgement_gap) gap_end_time_ = now;
   if (gap > 2 * max_acknowledgement_gap) stall_end_time_ = now;
   if (!limit_) return;
-  // A queue that is further behind tolerates more delay, and so takes capacity from those of other ingests.
-  const Duration target_delay =
-      get_target_delay(conditions_.lag) + std::min(max_backlog_, max_output_delay) / 16 + 2 * round_trip_time;
+  const Duration target_delay = compute_target_delay() + 2 * round_trip_time;
   // Over one round trip, a decrease scales the limit by target_delay / delay, and an increase at most doubles
   // it.
   const double change = to_seconds(target_delay) / to_seconds(std::max(delay, 1000us)) - 1;
@@ -134,12 +140,17 @@ void SendQueue::send_units() {
     if (can_send(*stream)) waiting.push_back(stream);
   }
   const auto batch_size = static_cast<double>(max_batch_size);
-  const Duration min_duration =
-      min_in_flight_duration + (conditions_.has_cutoff ? get_target_delay(conditions_.lag) : 0us);
+  const Duration interval = runtime_.now() - std::exchange(send_time_, runtime_.now());
+  Duration min_duration = min_in_flight_duration;
+  if (conditions_.has_cutoff) min_duration += get_target_delay(conditions_.lag);
+  // A starved ingest sends only once per iteration, and reads the acknowledgements an iteration late.
+  if (runtime_.is_starved()) min_duration += 2 * std::min(interval, max_output_delay);
   min_limit_ = std::max(2 * batch_size, unit_rate * to_seconds(min_duration));
   const double headroom = unit_rate * to_seconds(headroom_duration) + batch_size;
   // An announcement alone does not show that the mergers carry less than they have in flight.
   if (!limit_) limit_ = std::max(static_cast<double>(in_flight_count), headroom);
+  if (conditions_.has_cutoff && waits_for_disk())
+    limit_ = std::min(*limit_, unit_rate * max_disk_catch_up_speed * to_seconds(compute_target_delay()));
   const double limit = std::max(*limit_, min_limit_);
   const bool sends_by_rank = has_deep_shortage();
   const auto get_rank_order = [this](const LeaderStream* stream) {

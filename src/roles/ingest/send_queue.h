@@ -13,10 +13,11 @@ namespace tracksplit {
 
 class LeaderStream;
 
-/// Schedules an ingest's paced streams to one leader. It keeps in flight only what the mergers commit within
-/// a target delay. An acknowledgement needs two loops and two disks, so it measures the slowest of
-/// them. The oldest unit goes first, which shares a brief overload equally. In a deep shortage of CPU time
-/// the highest rank goes first, because the units of a channel that is then suspended cannot be recalled.
+/// Schedules an ingest's paced streams to one leader or one set of disks. It keeps in flight only what the
+/// mergers commit within a target delay. An acknowledgement needs two loops and two disks, so it measures the
+/// slowest of them. The oldest unit goes first, which shares a brief overload equally. In a deep shortage of
+/// CPU time the highest rank goes first, because the units of a channel that is then suspended cannot be
+/// recalled.
 class SendQueue {
  public:
   struct Conditions {
@@ -24,6 +25,8 @@ class SendQueue {
     MergerLag lag;
     /// The mergers are then expected to carry the channels that are left.
     bool has_cutoff = false;
+
+    bool waits_for_disk() const { return lag.lacks_disk_bandwidth && !lag.is_overrunning; }
   };
 
   SendQueue(Runtime& runtime, std::function<ChannelRank(ChannelId)> get_rank)
@@ -45,12 +48,11 @@ class SendQueue {
   /// Returns the channels that a deep shortage would make miss max_output_delay unless they are suspended
   /// now.
   std::vector<ChannelId> list_overdue_channels() const;
-  bool waits_for_disk() const {
-    return conditions_.lag.lacks_disk_bandwidth && !conditions_.lag.is_overrunning;
-  }
+  bool waits_for_disk() const { return conditions_.waits_for_disk(); }
 
  private:
   void send_units();
+  Duration compute_target_delay() const;
   /// The mergers overrun, most streams are late, and under half of their input is acknowledged. Neither a
   /// pause with its backlog nor the burst of one channel counts.
   bool has_deep_shortage() const;
@@ -64,6 +66,7 @@ class SendQueue {
   std::optional<double> limit_;
   double min_limit_ = 0;
   Duration max_backlog_{};
+  Instant send_time_ = runtime_.now();
   std::optional<Instant> acknowledgement_time_;
   /// When the last long gap between acknowledgements ended, and the last one of twice that length.
   Instant gap_end_time_;

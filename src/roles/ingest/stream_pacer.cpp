@@ -58,7 +58,7 @@ bool StreamPacer::admit_unit(const Unit& unit) {
 }
 
 bool StreamPacer::resume_at(const Unit& unit) {
-  suspension_.record_arrival(unit.timestamp, context_.runtime.now());
+  suspension_.record_arrival(unit.timestamp, context_.runtime.now(), context_.runtime.is_overrunning());
   if (!suspension_.is_active()) return true;
   const bool can_start =
       unit.source == Source::video ? unit.has_flag(unit_flags::keyframe) : arrivals_.is_video_silent();
@@ -133,8 +133,10 @@ void StreamPacer::report_lateness(Duration iteration_time) {
 }
 
 bool StreamPacer::is_limited_by_ingest() const {
-  return is_suspended_by_ingest() ||
-         (context_.runtime.is_overrunning() && read_delay_ >= load_report_interval);
+  // The channels before a cutoff catch up here. A move would add to their delay.
+  if (context_.overload.get_cutoff(context_.directory.get_self_id()) != no_cutoff)
+    return is_suspended_by_ingest();
+  return context_.runtime.is_overrunning() && read_delay_ >= load_report_interval;
 }
 
 bool StreamPacer::should_pause_reading() const {

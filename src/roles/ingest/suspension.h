@@ -24,17 +24,22 @@ class Suspension {
   /// Continues the suspension of an earlier connection, which has lasted for `duration`.
   void inherit(Duration duration, Instant now) {
     is_active_ = true;
-    suspended_time_ = duration;
+    suspended_time_ = inherited_time_ = duration;
     update_time_ = now;
   }
   /// Call it for each unit. A new connection may start with a backlog of unknown age, whose units would be
-  /// late. It has ended when they no longer arrive faster than real time.
-  void record_arrival(SourceTime timestamp, Instant now) {
+  /// late. It has ended when they no longer arrive faster than real time. If `is_reading_slow`, they may
+  /// never do so, and the backlog is taken to be as long as the inherited suspension.
+  void record_arrival(SourceTime timestamp, Instant now, bool is_reading_slow) {
     const Duration offset = now.time_since_epoch() - timestamp.time_since_epoch();
     if (!first_arrival_time_) {
       first_arrival_time_ = now;
-    } else if (offset > min_offset_ - backlog_interval / 2 ||
-               now - *first_arrival_time_ > max_suspension_time) {
+      backlog_end_offset_ = offset - inherited_time_;
+    } else if (now - *first_arrival_time_ > max_suspension_time) {
+      return;
+    } else if (offset > min_offset_ - backlog_interval / 2) {
+      if (is_reading_slow && inherited_time_ > 0us && min_offset_ > backlog_end_offset_)
+        min_resume_time_ = now + backlog_interval;
       return;
     }
     min_offset_ = offset;
@@ -61,6 +66,8 @@ class Suspension {
   std::optional<Instant> first_arrival_time_;
   /// Arrival time less timestamp, when that last fell by half of backlog_interval.
   Duration min_offset_{};
+  Duration backlog_end_offset_{};
+  Duration inherited_time_{};
   Instant min_resume_time_;
   Duration suspended_time_{};
 };

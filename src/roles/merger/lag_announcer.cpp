@@ -9,6 +9,7 @@ namespace {
 constexpr Duration min_announced_lag = max_queueing_delay / 4;
 /// Pacing itself lowers the lag, and its end releases the whole backlog.
 constexpr Duration min_announcement_time = 4 * load_report_interval;
+constexpr float min_saturated_utilization = 0.75F;
 
 }  // namespace
 
@@ -16,7 +17,7 @@ LagAnnouncer::LagAnnouncer(Runtime& runtime, const Directory& directory, LinkPoo
     : runtime_(runtime), directory_(directory), links_(links) {
   runtime.set_overrun_handler([this] {
     lag_end_time_ = runtime_.now() + min_announcement_time;
-    announcement_.is_lagging = announcement_.is_overrunning = true;
+    announcement_ = measure_lag(announcement_.lacks_disk_bandwidth);
     // Each repetition replaces a heartbeat.
     announce_lag();
   });
@@ -33,11 +34,21 @@ void LagAnnouncer::add_link(Link& link) {
   if (!channels_.channels.empty()) link.send(channels_);
 }
 
-void LagAnnouncer::handle_tick(bool lacks_disk_bandwidth) {
+MergerLag LagAnnouncer::measure_lag(bool lacks_disk_bandwidth) {
+  const Instant now = runtime_.now();
   if (runtime_.get_lag() >= min_announced_lag || runtime_.is_starved())
-    lag_end_time_ = runtime_.now() + min_announcement_time;
-  const MergerLag announcement{runtime_.now() < lag_end_time_, lacks_disk_bandwidth,
-                               runtime_.is_overrunning()};
+    lag_end_time_ = now + min_announcement_time;
+  if (runtime_.get_utilization() >= min_saturated_utilization || runtime_.is_starved())
+    saturation_end_time_ = now + min_announcement_time;
+  const bool is_lagging = now < lag_end_time_;
+  return {.is_lagging = is_lagging,
+          .lacks_disk_bandwidth = lacks_disk_bandwidth,
+          .is_overrunning = runtime_.is_overrunning(),
+          .has_idle_time = is_lagging && !lacks_disk_bandwidth && now >= saturation_end_time_};
+}
+
+void LagAnnouncer::handle_tick(bool lacks_disk_bandwidth) {
+  const MergerLag announcement = measure_lag(lacks_disk_bandwidth);
   if (std::exchange(announcement_, announcement) != announcement) announce_lag();
   update_cutoff();
   announce_channels();

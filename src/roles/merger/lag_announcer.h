@@ -25,6 +25,7 @@ class LagAnnouncer {
   bool has_cutoff() const { return cutoff_ != no_cutoff; }
 
  private:
+  MergerLag measure_lag(bool lacks_disk_bandwidth);
   void announce_lag();
   void update_cutoff();
   void announce_channels();
@@ -36,6 +37,7 @@ class LagAnnouncer {
   LinkPool& links_;
   std::set<LinkId> link_ids_;
   Instant lag_end_time_;
+  Instant saturation_end_time_;
   MergerLag announcement_;
   std::map<LinkId, ChannelRank> proposals_;
   ChannelRank cutoff_ = no_cutoff;

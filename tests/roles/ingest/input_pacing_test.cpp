@@ -123,6 +123,16 @@ TEST_F(InputPacingTest, SuspendedChannelsResumeAtKeyframesAfterTheOverload) {
   EXPECT_LE(published.back().timestamp - units.back().timestamp, 20ms);
 }
 
+TEST_F(InputPacingTest, MergerWithIdleTimeSuspendsNothing) {
+  mergers[0]->announce_lag({.is_lagging = true, .has_idle_time = true});
+  run_merger(200, 5s);
+  EXPECT_LE(max_backlog, 20ms);
+  EXPECT_EQ(suspension_count, 0);
+  finish_publishers();
+  run_merger(2000, 3s);
+  expect_complete_streams();
+}
+
 TEST_F(InputPacingTest, ChannelEndsWithAReasonAfterTenSecondsOfSuspension) {
   run_merger(200, 11s);
   EXPECT_THAT(errors, IsEmpty());

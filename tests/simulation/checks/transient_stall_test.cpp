@@ -83,6 +83,17 @@ TEST_P(TransientStallTest, SlowSyncsSuspendNothing) {
   expect_no_suspension();
 }
 
+TEST_P(TransientStallTest, StealTimeOnCongestedLinksSuspendsNothing) {
+  const std::vector<SimulatedNode*> mergers = get_cluster().list_nodes(Role::merger);
+  for (SimulatedNode* merger : mergers) merger->host.set_interface_limits({.bytes_per_second = 400'000});
+  for (Duration time{}; time < 3 * duration; time += 200ms) {
+    pause_nodes({Role::merger}, 60ms);
+    run_for(140ms);
+  }
+  for (SimulatedNode* merger : mergers) merger->host.set_interface_limits({});
+  expect_no_suspension();
+}
+
 INSTANTIATE_TEST_SUITE_P(Durations, TransientStallTest, testing::Values(1000, 1400, 1800),
                          testing::PrintToStringParamName());
 

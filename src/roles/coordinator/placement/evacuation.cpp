@@ -11,6 +11,14 @@ namespace {
 /// Long enough for a move to show in the load reports.
 constexpr Duration decrease_interval = 4 * load_report_interval;
 
+/// Whether the disk of `other` has measured about the limit that `source` has reached, and is reserved too.
+bool has_same_disk_limit(const NodeStatus& source, const NodeStatus& other) {
+  const uint64_t kbps = other.signal.get_disk_throughput().bandwidth_kbps;
+  return source.load.disk.lacks_bandwidth && kbps != 0 &&
+         kbps < 2 * source.signal.get_disk_throughput().bandwidth_kbps &&
+         std::cmp_greater(2 * other.usage.demand.kbps, kbps);
+}
+
 /// Whether other mergers can take work from `source`. A move costs both sides time.
 bool has_receivers(const ClusterState& state, const NodeStatus& source) {
   // Any other disk is better than one that is slow at every load.
@@ -24,15 +32,19 @@ bool has_receivers(const ClusterState& state, const NodeStatus& source) {
     // The copies raise the level of their receivers, which must not keep channels on a stalled disk.
     const bool has_capacity = has_stalled_disk ? status.load.disk.sync_delay < max_queueing_delay
                                                : !status.signal.was_recently_high();
-    if (node.role != Role::merger || !state.is_eligible(id) || !has_capacity) continue;
+    if (node.role != Role::merger || !state.is_eligible(id) || !has_capacity ||
+        has_same_disk_limit(source, status))
+      continue;
     ++receiver_count;
     if (status.usage.demand.weight >= source.usage.demand.weight / 4 * 3) ++equally_loaded_count;
   }
   // A merger with much less work may have the same limit, and a copy would overload it. With a full set of
   // receivers, takeovers can move whole channels, and copy only their heads.
   if (receiver_count >= (lacks_throughput(source.load) ? replication_factor : 1)) return true;
-  // A single receiver may only be the last merger to report the same overload.
-  return equally_loaded_count >= (source.signal.is_overloaded() ? 1U : 2U);
+  // A single receiver may only be the last merger to report the same overload. It can take leaderships,
+  // which saves CPU time but no write.
+  const bool lacks_cpu_time = source.signal.get_cpu().is_overloaded() && !source.load.disk.lacks_bandwidth;
+  return equally_loaded_count >= (lacks_cpu_time ? 1U : 2U);
 }
 
 const char* find_ineligibility_reason(ClusterState& state, NodeId merger) {

@@ -276,7 +276,10 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
 void ReplicaMover::leave_avoided_mergers(const ChannelEntry& channel, MoveCounts& move_counts) {
   const ChannelStatus& status = state_.get_status(channel.id);
   const NodeId leader = channel.replicas.front();
-  if (channel.state != ChannelState::live || status.leader != leader) return;
+  // A CPU quota pauses a merger too, but a move then takes time that its channels lack; see evacuation.h.
+  if (channel.state != ChannelState::live || status.leader != leader ||
+      lacks_throughput(state_.get_status(leader).load))
+    return;
   if (state_.is_avoided(leader)) {
     const NodeId successor = find_least_leading_follower(channel);
     if (successor != NodeId::none && !state_.is_avoided(successor) && !state_.had_busy_network(successor)) {
@@ -511,7 +514,7 @@ NodeId ReplicaMover::find_least_leading_follower(const ChannelEntry& channel) co
     const bool is_catching_up = is_changing_member(channel) && merger == channel.replicas.back();
     if (is_catching_up || !state_.is_eligible(merger)) continue;
     const NodeLoad& load = state_.get_status(merger).load;
-    if (load.is_starved || load.is_cut_off) continue;
+    if (lacks_throughput(load) || load.is_cut_off) continue;
     if (best == NodeId::none || get_rank(merger) < get_rank(best)) best = merger;
   }
   return best;

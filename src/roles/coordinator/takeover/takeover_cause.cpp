@@ -66,7 +66,9 @@ class OutageDiagnosis {
     if (has_lost_quorum()) return TakeoverCause::no_majority;
     const bool has_failure = has_failed_voter();
     const auto is_slow = [&](NodeId merger) {
-      return probe_.has_failed(merger) || state_.has_slow_disk(merger) ||
+      // A disk that lacks bandwidth is ineligible if others have more. Otherwise a takeover only adds copies.
+      const bool is_slow_at_any_load = has_failure || !lacks_throughput(state_.get_status(merger).load);
+      return probe_.has_failed(merger) || (state_.has_slow_disk(merger) && is_slow_at_any_load) ||
              (stall_time >= max_backlog && state_.get_status(merger).ineligibility_reason != nullptr) ||
              (stall_time >= max_backlog && has_failure && !is_merger_fast(state_, merger));
     };
