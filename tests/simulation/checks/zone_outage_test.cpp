@@ -41,6 +41,12 @@ class ZoneOutageTest : public ScriptedRunTest {
     });
   }
 
+  /// expect_live_viewer() needs a higher frame rate.
+  void expect_short_gaps() {
+    EXPECT_GT(get_live_viewer().last_bundle_time, run->get_simulation().get_time() - 300ms);
+    EXPECT_LT(get_live_viewer().longest_gap / 1ms, 1000);
+  }
+
   /// What one log grows by in a second, with its sources and results.
   static constexpr size_t log_bytes_per_second = 2 * 416'000 / 8;
   size_t copied_size = 0;
@@ -58,7 +64,7 @@ TEST_F(ZoneOutageTest, HistoryIsCopiedOnlyForViewersThatAskForIt) {
   for (ChannelWorkload& workload : run->get_workloads()) workload.add_recording_viewer();
   run_for(3s);
   EXPECT_GT(copied_size, 20 * log_bytes_per_second);
-  expect_live_viewer(1s);
+  expect_short_gaps();
   finish_run();
 }
 
@@ -75,7 +81,7 @@ TEST_F(ZoneOutageTest, HistoryGetsItsSecondCopyOnceItsHolderIsReplaced) {
     EXPECT_GE(count_reachable_copies(workload), 2);
   }
   EXPECT_GE(repaired_count, 3);
-  expect_live_viewer(1s);
+  expect_short_gaps();
 }
 
 TEST_F(ZoneOutageTest, LongHistoryGetsItsSecondCopyAtOnce) {
