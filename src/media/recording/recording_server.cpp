@@ -22,6 +22,8 @@ constexpr size_t max_index_count = 256;
 constexpr size_t max_file_count = 256;
 constexpr Duration access_lifetime = 1s;
 constexpr Duration query_timeout = 500ms;
+/// Covers a coordinator's failover, or this edge's registration after a pause.
+constexpr Duration failover_timeout = 3s;
 constexpr Duration index_lifetime = 500ms;
 constexpr Duration warning_interval = 10s;
 constexpr std::string_view whole_playlist_name = "playlist.m3u8";
@@ -74,6 +76,7 @@ class RecordingServer::Impl {
 
   void handle_reply(const FindRecordingReply& reply) {
     const std::lock_guard lock(mutex_);
+    silence_start_time_.reset();
     if (auto query = queries_.extract(reply.serial)) query.mapped().set_value(reply.access);
   }
 
@@ -123,10 +126,15 @@ class RecordingServer::Impl {
     std::unique_lock lock(mutex_);
     const uint64_t serial = ++last_serial_;
     std::future<std::optional<RecordingAccess>> reply = queries_[serial].get_future();
+    if (!silence_start_time_) silence_start_time_ = read_monotonic_clock();
+    // In a longer outage, the repetitions would hold the threads that known recordings need.
+    const Instant retry_deadline = *silence_start_time_ + failover_timeout;
     lock.unlock();
-    send_query_({serial, resource.channel, resource.incarnation});
-    if (reply.wait_for(query_timeout) == std::future_status::ready)
-      cached = {.is_known = true, .access = reply.get()};
+    do {
+      send_query_({serial, resource.channel, resource.incarnation});
+      if (reply.wait_for(query_timeout) == std::future_status::ready)
+        cached = {.is_known = true, .access = reply.get()};
+    } while (!cached.is_known && read_monotonic_clock() < retry_deadline);
     cached.expiry_time = read_monotonic_clock() + access_lifetime;
     lock.lock();
     queries_.erase(serial);
@@ -204,10 +212,12 @@ class RecordingServer::Impl {
   SlotCache<RecordingLocation, CachedIndex> indexes_{max_index_count};
   SlotCache<std::pair<RecordingLocation, std::string>, std::optional<Bytes>> files_{max_file_count};
   std::atomic<size_t> pending_count_ = 0;
-  /// Guards the next three.
+  /// Guards the next four.
   std::mutex mutex_;
   std::map<uint64_t, std::promise<std::optional<RecordingAccess>>> queries_;
   uint64_t last_serial_ = 0;
+  /// Of the first query since the last reply.
+  std::optional<Instant> silence_start_time_;
   Instant next_warning_time_ = Instant::min();
   boost::asio::thread_pool threads_{thread_count};
 };
