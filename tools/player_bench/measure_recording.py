@@ -2,7 +2,7 @@
 """Measures what recording costs, and checks each recording: every frame and cue once, every language, and
 ready within 10 s. The exit status is 1 after any violation.
 
-`tracksplit bench-shard` measures and checks four synthetic channels on the same cluster. To compare their
+`tracksplit bench-shard` measures and checks a few synthetic channels on the same cluster. To compare their
 delay, run this alternately with each --recorder. --store s3 needs SEAWEEDFS.
 """
 
@@ -38,7 +38,7 @@ seed = 1
 duration_s = {duration_s}
 warmup_s = 4
 [[channels]]
-count = 4
+count = {channel_count}
 ramp_s = 1
 [[viewers]]
 count = 20
@@ -68,7 +68,8 @@ class RecordingBenchmark:
     def __init__(self, options: argparse.Namespace, directory: Path, stack: contextlib.ExitStack) -> None:
         self._options, self._directory = options, directory
         self._scenario = directory / "probe.toml"
-        self._scenario.write_text(SCENARIO.format(duration_s=options.duration_s))
+        self._scenario.write_text(SCENARIO.format(duration_s=options.duration_s,
+                                                  channel_count=max(4, options.channel_count // 40)))
         config_text = subprocess.check_output([options.program, "bench-config", self._scenario], text=True)
         self._server = None
         if options.store == "s3":

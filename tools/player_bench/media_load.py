@@ -48,7 +48,7 @@ class MediaLoad:
         processor_count = max(2, len(self.names) // 125)
         self.cluster = stack.enter_context(contextlib.closing(LocalCluster(
             options.program, f"--config={directory}/config.toml", f"--data-directory={directory}/data",
-            f"--ingests={math.ceil(len(self.names) / 125)}", f"--mergers={max(4, len(self.names) // 50)}",
+            f"--ingests={math.ceil(len(self.names) / 100)}", f"--mergers={max(4, len(self.names) // 50)}",
             f"--video-processors={processor_count}", f"--audio-processors={processor_count}",
             f"--edges={edge_count}")))
         self._admin_url = f"http://{self.cluster.get_addresses('admin')['coordinator-0']}/v1"

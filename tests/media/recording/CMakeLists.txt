@@ -4,7 +4,7 @@ target_sources(recording_test PRIVATE ../stages/clip.cpp)
 target_compile_definitions(recording_test PRIVATE STAGE_PROGRAM_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
 
 # s3_test.sh runs the test of S3.
-foreach(name faults takeovers lost_log load privacy access push fence)
+foreach(name faults takeovers lost_log load privacy private_audio delay access push fence)
   add_test(NAME recording.end_to_end.${name}
            COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/export_test.py $<TARGET_FILE:tracksplit> -k test_${name})
   set_tests_properties(recording.end_to_end.${name} PROPERTIES LABELS fault_scenario PROCESSORS 4 TIMEOUT 300
@@ -32,4 +32,5 @@ foreach(browser chromium firefox)
 endforeach()
 set_property(TEST recording.rewind.firefox recording.end_to_end.push recording.end_to_end.takeovers
              recording.end_to_end.lost_log recording.end_to_end.load recording.end_to_end.privacy
-             recording.end_to_end.fence APPEND PROPERTY LABELS extended)
+             recording.end_to_end.private_audio recording.end_to_end.delay recording.end_to_end.fence
+             APPEND PROPERTY LABELS extended)

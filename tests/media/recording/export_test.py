@@ -194,6 +194,57 @@ class RecordingTest(RecordingFixture):
         self.assertEqual(set(numbers[processed_count:]), {-1})
         self.assertIn('X-CONTENT="withheld"', self.read_media_playlist(path))
 
+    def test_private_audio_is_silent_without_its_stage(self) -> None:
+        duration_s = 16
+        self.start_cluster(config_text=COPY_PIPELINE.replace("per_language", "privacy = true, per_language"))
+        self.call_api("PUT", "/shows/shop", {"pipeline": "copy", "languages": ["es"], "recording": {}})
+        encoder = self.start_encoder(duration_s)
+        start_time = time.monotonic()
+        self.wait_for_duration(1)
+        for name in ("audio-processor-0", "audio-processor-1"):
+            self.cluster.signal_node(name, signal.SIGKILL)
+        processed_count = int((time.monotonic() - start_time + 1) * 8000)
+
+        path = f"{self.directory}/data/recordings/{self.wait_for_end(encoder)['directory']}/index.m3u8"
+        samples = read_audio_samples(path)
+        self.assertAlmostEqual(len(samples) / 8000, duration_s, delta=0.15)
+        self.assertGreater(max(samples[:processed_count]), 140)
+        self.assertEqual(set(samples[processed_count:]), {128})
+
+    def test_delay_and_stop_hold_for_thumbnails_rewinding_and_pushes(self) -> None:
+        delay_s, max_thumbnail_lag_s = 8, 5
+        self.start_cluster()
+        url, pushed = f"rtmp://127.0.0.1:{find_free_port()}/live/{STREAM_KEY}", self.directory / "pushed.flv"
+        server = self.start_process("ffmpeg", "-v", "fatal", "-listen", "1", "-i", url, "-c", "copy",
+                                    str(pushed))
+        self.call_api("PUT", "/shows/shop", {"languages": ["es"], "playout_delay_ms": delay_s * 1000,
+                                             "recording": {}, "dvr_window_s": 600,
+                                             "outputs": {"site": {"url": url}}})
+        self.start_encoder(60)
+        start_time = time.monotonic()
+        self.wait_for_duration(12)
+
+        def get_released_s() -> float:
+            """ffmpeg sends its first second early."""
+            return time.monotonic() - start_time - delay_s + 1
+
+        thumbnail = self.directory / "thumbnail.jpg"
+        earliest_s = self.get_recording()["duration_s"] - max_thumbnail_lag_s
+        thumbnail.write_bytes(send_request("GET", self.get_url("http", "/live/shop/thumbnail.jpg"))[1])
+        latest_s = get_released_s()
+        self.assertTrue(earliest_s < read_frame_numbers(str(thumbnail))[0] / FRAME_RATE < latest_s)
+        rewound = self.directory / "rewound.mp4"
+        subprocess.run(["ffmpeg", "-nostdin", "-v", "error", "-live_start_index", "0",
+                        "-i", self.get_url("http", "/live/shop/dvr.m3u8"), "-map", "0:v:0", "-c", "copy",
+                        "-frames:v", "120", rewound], check=True)
+        numbers = read_frame_numbers(str(rewound))
+        self.assertEqual({number - index for index, number in enumerate(numbers) if number >= 0}, {0})
+
+        self.call_api("DELETE", "/channels/shop")
+        latest_s = get_released_s()
+        server.wait(30)
+        self.assertTrue(earliest_s < max(read_frame_numbers(str(pushed))) / FRAME_RATE < latest_s)
+
     def test_access_follows_tokens_stops_and_the_delay(self) -> None:
         keys = self.directory / "keys"
         subprocess.run([self.program, "credentials", f"--authority={self.directory}/ca", f"--output={keys}"],
@@ -226,6 +277,9 @@ class RecordingTest(RecordingFixture):
         self.assertEqual(send_request("GET", dvr_url)[0], 403)
         self.assertEqual(send_request("GET", dvr_url, token=issue_token("playback", "other"))[0], 403)
         viewer = issue_token("playback", "shop")
+        thumbnail_url = self.get_url("http", "/live/shop/thumbnail.jpg")
+        self.assertEqual([send_request("GET", thumbnail_url, token=token)[0] for token in ("", viewer)],
+                         [403, 200])
         playlist_url = urljoin(dvr_url,
                                send_request("GET", f"{dvr_url}?token={viewer}")[1].decode().split()[-1])
         segment_url = urljoin(playlist_url,
