@@ -43,6 +43,9 @@ class FallbackSchedule {
     is_measured_ = true;
     max_stall_ = max_stall;
   }
+  void limit_inherited_delay(Duration delay) {
+    if (is_measured_) current_delay_ = std::min(current_delay_, delay);
+  }
   /// A lane that has no result yet takes the measured delay of `sibling`, so that it does not hold the output
   /// back for longer than the other lanes.
   void adopt_first_delay(const FallbackSchedule& sibling) {

@@ -69,6 +69,7 @@ LeaseTable::LeaseTable(const LeaseEnvironment& environment, ChannelId channel, T
       times.push_back(now - age);
     }
   }
+  for (Track& track : tracks_) track.limit_inherited_delay(now);
 }
 
 void LeaseTable::prefetch_tracks(TrackSet tracks, size_t depth) const {

@@ -102,6 +102,12 @@ class Track {
       schedule_.set_inherited_delay(
           0us, is_bursty() ? LeaseTiming::downstream_margin : LeaseTiming::max_stall / 3);
   }
+  /// A new leader dates a unit later if a faster track waits for it too. The output has been waiting since
+  /// the earlier time, so the delay must not count from the later one.
+  void limit_inherited_delay(Instant now) {
+    if (get_watermark() < buffers_.get_units()[source_].get_end())
+      schedule_.limit_inherited_delay(now - get_admission_time(get_watermark()));
+  }
   void adopt_first_delay(const Track& sibling) { schedule_.adopt_first_delay(sibling.schedule_); }
   /// The decisions before the previous call are committed.
   void advance_committed_end() { committed_end_ = std::exchange(next_committed_end_, get_resume_position()); }

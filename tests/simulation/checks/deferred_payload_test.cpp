@@ -92,6 +92,21 @@ TEST_F(DeferredPayloadTest, NextLeaderFetchesTheRemainingPayloads) {
   expect_complete_replay();
 }
 
+TEST_F(DeferredPayloadTest, NextLeaderDoesNotAwaitTheLatencyOfAStageThatIsStillStarting) {
+  const StageConfig fast_stage = make_synthetic_stage_config({.delay = 20ms, .startup = 1500ms});
+  plan.cluster.policy.pipelines = {make_synthetic_pipeline(
+      {fast_stage, fast_stage, fast_stage, make_synthetic_stage_config({.delay = 2500ms, .startup = 3s})})};
+  ASSERT_NO_FATAL_FAILURE(erase_log(4s));
+  ASSERT_TRUE(run->get_simulation().run_until([this] { return get_workload().count_takeovers() > 0; }, 2s));
+  run_for(80ms);
+  const Directory& directory = *get_cluster().list_nodes(Role::ingest).front()->process->directory;
+  SimulatedCluster::kill_node(*get_cluster().find_node(
+      directory.find_channel(first_incarnation)->generations.back().get_recovery_leader()));
+  run_for(10s);
+  expect_live_viewer(2s);
+  finish_run();
+}
+
 TEST_F(DeferredPayloadTest, RemainingFramesAreNamedAsLostIfTheIngestFailsToo) {
   ASSERT_NO_FATAL_FAILURE(erase_log(4500ms));
   ASSERT_NO_FATAL_FAILURE(wait_for_first_payloads());
