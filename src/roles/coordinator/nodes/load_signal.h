@@ -46,6 +46,11 @@ class ResourceLoad {
   bool is_often_overloaded() const { return overloaded_samples_.count() * 3 > overloaded_samples_.size(); }
   /// The level is not low, or was confirmed not to be in the last 10 s.
   bool was_recently_high() const { return level_ != LoadLevel::low || high_samples_.any(); }
+  /// The same for a shorter time.
+  bool was_high_within(Duration duration) const {
+    return level_ != LoadLevel::low ||
+           (high_samples_ << (high_samples_.size() - duration / load_report_interval)).any();
+  }
 
  private:
   LoadLevel level_ = LoadLevel::low;

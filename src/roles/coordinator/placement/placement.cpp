@@ -277,6 +277,8 @@ std::vector<NodeId> choose_takeover_voters(const ClusterState& state, const Chan
   const auto get_unfitness = [&](const NodeEntry& node) {
     const NodeStatus& status = state.get_status(node.id);
     const bool is_survivor = contains_node(survivors, node.id);
+    // Any other recovery leader would first copy the head from it, even if it has just restarted.
+    const bool is_source = is_survivor && node.id == survivors.front();
     const bool lacks_capacity = is_survivor ? status.ineligibility_reason != nullptr
                                             : find_exhausted_resource(state, node, demand) != nullptr;
     const auto score = sites.failure_scores.find(node.id);
@@ -286,7 +288,7 @@ std::vector<NodeId> choose_takeover_voters(const ClusterState& state, const Chan
         score == sites.failure_scores.end() ? 0 : score->second, sites.is_congested && !is_survivor,
         has_broken_link(state, node.id, std::span(survivors).first(survivors.empty() ? 0 : 1)),
         state.has_slow_disk(node.id), node.state != NodeState::up, is_likely_overloaded(state, node.id),
-        lacks_capacity, !is_survivor, !has_known_links(state, node.id));
+        lacks_capacity, !is_survivor, !is_source && !has_known_links(state, node.id));
   };
   std::vector<Candidate> remaining;
   remaining.reserve(sites.responsive.size());

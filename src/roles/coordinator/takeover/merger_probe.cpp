@@ -9,6 +9,12 @@ constexpr Duration max_round_interval = default_timing.get_reply_timeout();
 /// Beyond the round trip, for a responsive merger and for one that is not silent.
 constexpr Duration max_answer_delay = 2 * default_timing.get_min_jitter();
 constexpr Duration probe_timeout = 2 * default_timing.heartbeat_interval;
+/// Outlasts the queues of a congestion. One repair must not delay the next takeover for longer than that.
+constexpr Duration congestion_duration = 5s;
+
+bool has_congested_network(const ClusterState& state, NodeId merger) {
+  return state.get_status(merger).signal.get_network().was_high_within(congestion_duration);
+}
 
 bool is_cluster_congested(const ClusterState& state) {
   size_t merger_count = 0;
@@ -16,7 +22,7 @@ bool is_cluster_congested(const ClusterState& state) {
   for (const auto& [id, node] : state.get_view().get_nodes()) {
     if (node.role != Role::merger || !state.get_status(id).is_connected) continue;
     ++merger_count;
-    congested_count += state.had_busy_network(id) ? 1 : 0;
+    congested_count += has_congested_network(state, id) ? 1 : 0;
   }
   return 4 * congested_count > merger_count;
 }
@@ -31,7 +37,7 @@ void MergerProbe::detect_own_pause() {
 
 bool MergerProbe::is_congested(NodeId merger) const {
   return is_cluster_congested_ ||
-         (state_.get_node_state(merger) != NodeState::lost && state_.had_busy_network(merger));
+         (state_.get_node_state(merger) != NodeState::lost && has_congested_network(state_, merger));
 }
 
 void MergerProbe::probe_mergers(bool is_link_state_known) {

@@ -119,7 +119,13 @@ class OutageDiagnosis {
     const auto failed_count = std::find_if(generations.rbegin(), generations.rend(),
                                            std::mem_fn(&GenerationEntry::is_established)) -
                               generations.rbegin() - 1;
-    return age >= get_election_timeout() * (1 << std::min<int64_t>(failed_count, max_timeout_doubling_count));
+    // A holder that has just restarted reads the log's head from its disk, and so would the next one.
+    const NodeId leader = generation.get_recovery_leader();
+    const bool reads_head = contains_node(generation.former_holders, leader) &&
+                            state_.get_status(leader).return_time > state_.now() - age - election_timeout;
+    const int64_t doubling_count = std::max<int64_t>(failed_count, reads_head ? 1 : 0);
+    return age >=
+           get_election_timeout() * (1 << std::min<int64_t>(doubling_count, max_timeout_doubling_count));
   }
 
   template <class Predicate>

@@ -141,6 +141,21 @@ TEST_F(TakeoverPlannerTest, RestartedVoterDoesNotCountBesideAFailedOne) {
   EXPECT_LT(report_stall({id}).value(), 270ms);
 }
 
+TEST_F(TakeoverPlannerTest, RestartedHolderLeadsInsteadOfAStandbyAndGetsTimeToReadItsLog) {
+  start_with_channel(6);
+  // In a cluster that has just started, a restart looks like the return from an outage of all mergers.
+  simulation_.run_for(2s);
+  block_establishment();
+  for (const size_t index : {0, 1}) kill_node(get_voter(index));
+  start_node(get_voter(1));
+  simulation_.run_for(100ms);
+  report_no_leader({old_voters[2]}, {.last_index = LogIndex{90}, .is_trusted = true}, 1ms);
+  report_no_leader({old_voters[1]}, {.last_index = LogIndex{100}, .is_trusted = false}, 1ms);
+  ASSERT_TRUE(report_stall({id}));
+  EXPECT_EQ(get_generation().get_recovery_leader(), old_voters[1]);
+  EXPECT_FALSE(report_stall({id}, 1500ms));
+}
+
 TEST_F(TakeoverPlannerTest, FailedRecoveryLeaderIsReplacedByAFurtherGeneration) {
   start_with_channel(7);
   block_establishment();
@@ -308,6 +323,16 @@ TEST_F(TakeoverPlannerTest, CongestedClusterWaitsLongerAndKeepsItsSurvivor) {
   for (const size_t index : {0, 1}) get_voter(index).host.pause();
   EXPECT_THAT(report_stall({id}).value(), testing::AllOf(testing::Gt(850ms), testing::Lt(1100ms)));
   EXPECT_EQ(get_generation().get_recovery_leader(), old_voters[2]);
+}
+
+TEST_F(TakeoverPlannerTest, CongestionDelaysNoTakeoverFiveSecondsAfterItsEnd) {
+  start_with_channel(6);
+  for (const Duration network_delay : {15ms, 0ms}) {
+    for (TestNode* merger : mergers_) merger->load.network_delay = network_delay;
+    simulation_.run_for(5500ms);
+  }
+  for (const size_t index : {0, 1}) get_voter(index).host.pause();
+  EXPECT_LT(report_stall({id}).value(), 270ms);
 }
 
 TEST_F(TakeoverPlannerTest, SlowVoterBesideAFailedOneCausesNoTakeoverWhileItIsCongested) {
