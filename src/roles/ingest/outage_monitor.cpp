@@ -73,8 +73,12 @@ OutageMonitor::Verdict OutageMonitor::judge_connectivity(const ChannelOutage& ou
     return Verdict::wait;
   // The detection of a failure, an election and the first commit.
   const Duration failover_time = 3 * timing.silence_timeout;
-  if (outage.is_cut_off(timing, failover_time + timing.silence_timeout / 2) ||
-      outage.is_stalled_by_partition(timing) || outage.is_probably_cut_off(timing))
+  // After a congestion, the coordinator gives silent mergers the lag allowance before it agrees.
+  const bool may_be_taken_over = outage.is_coordinator_responsive && outage.has_failed_majority();
+  const Duration resolution_time = may_be_taken_over ? timing.get_reply_timeout() + timing.get_lag_allowance()
+                                                     : failover_time + timing.silence_timeout / 2;
+  if (outage.is_cut_off(timing, resolution_time) || outage.is_stalled_by_partition(timing) ||
+      outage.is_probably_cut_off(timing))
     return Verdict::redirect_publisher;
   return outage.may_be_cut_off(timing) ? Verdict::advise_switch : Verdict::wait;
 }
