@@ -87,7 +87,7 @@ void ChannelAttachment::handle_message(const ReplayFinished& /*message*/) {
 void ChannelAttachment::send_unit(Unit unit, const ArrivalStamp& arrival) {
   if (!stream.is_awaiting_progress()) monitor.record_progress();
   cues.record_unit(unit);
-  if (pacer.admit_unit(unit)) {
+  if (pacer.admit_unit(unit) || stream.was_forwarded(unit)) {
     stream.send_unit(std::move(unit), arrival);
   } else {
     stream.discard_unit(unit);

@@ -19,6 +19,7 @@ LeaderStream::LeaderStream(const Runtime& runtime, ChannelId channel, const Publ
       is_resumption_pending_(request.session.resumed_incarnation != ChannelId::none),
       history_(std::move(history)) {
   history_->apply_request(request);
+  forwarded_end_ = history_->get_abandoned_end();
 }
 
 LeaderStream::~LeaderStream() {

@@ -32,6 +32,9 @@ class LeaderStream {
   void send_unit(Unit unit, const ArrivalStamp& arrival);
   /// See SessionHistory::settle_before. The stream must be opened again.
   void settle_before(const Unit& unit) { history_->settle_before(unit, timestamp_offset_); }
+  /// An earlier connection has sent `unit` to a leader. It must not be rejected, because a takeover may yet
+  /// adopt that leader's log.
+  bool was_forwarded(const Unit& unit) const { return unit.sequence < forwarded_end_[unit.source]; }
   /// `unit` is rejected with the next report of the suspension.
   void discard_unit(const Unit& unit);
   /// Does the same for the units that no leader has been sent.

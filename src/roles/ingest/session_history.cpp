@@ -71,6 +71,14 @@ void SessionHistory::add_abandoned_unit(StampedUnit stamped) {
   if (units.emplace(sequence, std::move(stamped)).second) abandoned_byte_count_ += size;
 }
 
+PerSource<uint64_t> SessionHistory::get_abandoned_end() const {
+  PerSource<uint64_t> end;
+  for (const Source source : all_sources) {
+    if (!abandoned_units_[source].empty()) end[source] = abandoned_units_[source].rbegin()->first + 1;
+  }
+  return end;
+}
+
 void SessionHistory::settle_before(const Unit& unit, Duration timestamp_offset) {
   offer_.settled.term = {};
   offer_.settled.end_sequence[unit.source] = unit.sequence;

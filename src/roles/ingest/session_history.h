@@ -21,6 +21,8 @@ class SessionHistory {
   /// Keeps a unit that was in flight when its connection closed. The publisher may get its acknowledgement on
   /// the next connection, without sending it again.
   void add_abandoned_unit(StampedUnit stamped);
+  /// The sequences after those units.
+  PerSource<uint64_t> get_abandoned_end() const;
   /// A publisher without SettledInput has continued at `unit`, so an unknown leader has settled the earlier
   /// ones.
   void settle_before(const Unit& unit, Duration timestamp_offset);

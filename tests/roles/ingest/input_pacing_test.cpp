@@ -1,6 +1,7 @@
 #include "client/publisher.h"
 #include "known_issues/expected_failure.h"
 #include "roles/ingest/fake_cluster.h"
+#include "roles/ingest/leader_stream.h"
 
 namespace tracksplit {
 namespace {
@@ -172,6 +173,17 @@ TEST_F(InputPacingTest, SuspendedChannelDoesNotResumeInsideTheBacklogOfANewConne
   }
   ASSERT_THAT(state.logs[channel].units, Not(IsEmpty()));
   EXPECT_GE(state.logs[channel].units.front().sequence, 1000);
+}
+
+TEST_F(InputPacingTest, UnitsThatAnEarlierConnectionHasForwardedAreNotDiscarded) {
+  const auto history = std::make_shared<SessionHistory>();
+  for (uint64_t sequence = 0; sequence < 3; ++sequence)
+    history->add_abandoned_unit({make_unit(Source::audio, sequence)});
+  LeaderStream stream(client_host, ChannelId{1}, {.channel = make_request()}, /*is_backup=*/false, history);
+  for (uint64_t sequence = 0; sequence < 5; ++sequence)
+    stream.send_unit(make_unit(Source::audio, sequence), {});
+  stream.discard_unforwarded_units();
+  EXPECT_EQ(stream.count_unacknowledged_units(), 3);
 }
 
 TEST_F(InputPacingTest, BacklogOfAReconnectCountsInAShortage) {
