@@ -97,6 +97,7 @@ void ClusterRun::run_faults() {
 }
 
 void ClusterRun::finish_channels() {
+  const Duration fault_end_time = simulation_.get_time();
   // The timeouts already cover a playout delay of 1 s.
   Duration long_delay{};
   for (const WorkloadOptions& options : plan_.workloads)
@@ -113,12 +114,15 @@ void ClusterRun::finish_channels() {
   for (ChannelWorkload& workload : workloads_) {
     if (workload.is_stream_ended()) continue;
     // A start that the faults have delayed may get its refusal only now.
-    if (!wait_until([&] { return workload.is_healthy() || workload.is_refused(); },
+    // A suspension may also expire just after the faults, within the limit of bench::check_suspensions.
+    const std::optional<Duration>& end_time = workload.get_service().forced_end_time;
+    const auto is_ended = [&] { return end_time && *end_time <= fault_end_time + max_resume_time; };
+    if (!wait_until([&] { return workload.is_healthy() || workload.is_refused() || is_ended(); },
                     recovery_timeout + long_delay)) {
       violations_.add("stalled_recovery", "name={} has no processed live output {} s after the last fault",
                       workload.get_config().request.name, recovery_timeout / 1s);
     }
-    if (workload.is_refused()) continue;
+    if (workload.is_refused() || is_ended()) continue;
     check_history(workload);
     if (!violations_.empty()) return;
     if (plan_.profile == FaultProfile::processors) check_processor_isolation(workload);
