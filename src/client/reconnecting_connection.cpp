@@ -146,7 +146,26 @@ std::unique_ptr<ServerConnection> ReconnectingConnection::open(const std::string
   return server;
 }
 
+// The clients of one server often share an address list, and would otherwise all load the next server.
+const std::string* ReconnectingConnection::choose_random_address(bool may_have_failed) {
+  const auto is_candidate = [&](const std::string& address) {
+    return address != address_ && !is_hedged(address) && (may_have_failed || !has_failed_recently(address));
+  };
+  const size_t count = std::ranges::count_if(addresses_, is_candidate);
+  if (count == 0) return nullptr;
+  size_t index = runtime_.generate_random() % count;
+  return &*std::ranges::find_if(
+      addresses_, [&](const std::string& address) { return is_candidate(address) && index-- == 0; });
+}
+
 void ReconnectingConnection::advance_address() {
+  // All viewers of an edge lose it together.
+  if (const std::string* address =
+          kind_ == ClientKind::viewer && accept_time_ ? choose_random_address(false) : nullptr) {
+    address_index_ = address - addresses_.data();
+    address_ = *address;
+    return;
+  }
   // If every address has failed recently, the loop ends at the one after the current index.
   for (size_t count = 0; count <= addresses_.size(); ++count) {
     address_index_ = (address_index_ + 1) % addresses_.size();
@@ -185,14 +204,8 @@ void ReconnectingConnection::start_hedge_round() {
 
 const std::string* ReconnectingConnection::choose_hedge_address() {
   if (hedged_addresses_.size() >= max_hedge_count + hedge_redirect_count_) return nullptr;
-  // The clients of one server often share an address list, and would otherwise all load the next server.
-  const size_t first_index = runtime_.generate_random() % addresses_.size();
   for (const bool may_have_failed : {false, true}) {
-    for (size_t offset = 0; offset < addresses_.size(); ++offset) {
-      const std::string& address = addresses_[(first_index + offset) % addresses_.size()];
-      if (address != address_ && !is_hedged(address) && (may_have_failed || !has_failed_recently(address)))
-        return &address;
-    }
+    if (const std::string* address = choose_random_address(may_have_failed)) return address;
   }
   // The current address may be that of a load balancer.
   return is_first_round_ || is_hedged(address_) ? nullptr : &address_;

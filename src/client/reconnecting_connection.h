@@ -78,6 +78,8 @@ class ReconnectingConnection {
   std::unique_ptr<ServerConnection> open(const std::string& address, uint8_t redirect_count);
   void drop_connection();
   void reset_backoff_if_stable();
+  /// Returns one that is not in use, or null.
+  const std::string* choose_random_address(bool may_have_failed);
   void advance_address();
 
   /// `redirect` is preferred to the next address.

@@ -6,7 +6,7 @@
 namespace tracksplit {
 
 struct ViewerOptions {
-  /// Edge addresses as "host:port", tried in order.
+  /// Edge addresses as "host:port", tried in order. After the loss of an edge, the next one is random.
   std::vector<std::string> addresses;
   std::string channel;
   std::string language;

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration handshake_timeout = default_timing.close_timeout;
 /// Bounds the posted handshakes too, while the thread gets no CPU time.
 constexpr size_t max_load = 2 * HandshakeWorker::max_queued_count + HandshakeWorker::max_idle_count;
+/// With more viewers waiting, none gets a ticket. It would only pay off at a later visit to this process.
+constexpr size_t max_ticket_queue_size = 32;
 constexpr const char* refusal_reason = "too many TLS handshakes are waiting";
 constexpr const char* close_reason = "connection closed by the peer during the TLS handshake";
 
@@ -94,7 +96,11 @@ void HandshakeWorker::advance_handshake(Position entry) {
   Handshake& handshake = *entry->handshake;
   std::unique_ptr<TlsSession>& tls = handshake.connection_.tls;
   const int socket = entry->get_socket();
-  if (tls == nullptr) tls = std::make_unique<TlsSession>(tls_, handshake.dialed_address_, thread_index_);
+  if (tls == nullptr) {
+    tls = std::make_unique<TlsSession>(tls_, handshake.dialed_address_, thread_index_);
+    if (tls_.get_usage() == TlsUsage::server && queued_entries_.size() > max_ticket_queue_size)
+      tls->omit_ticket();
+  }
   std::string input;
   std::string failure_reason;
   try {

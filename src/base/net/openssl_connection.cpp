@@ -163,6 +163,8 @@ bool OpenSslConnection::advance_handshake(std::span<const uint8_t>& input) {
   return result == 1;
 }
 
+void OpenSslConnection::omit_ticket() { SSL_set_num_tickets(handle_, 0); }
+
 bool OpenSslConnection::is_resumed() const { return SSL_session_reused(handle_) == 1; }
 
 CertificateNames OpenSslConnection::get_certificate_names() const {

@@ -23,6 +23,7 @@ class OpenSslConnection {
 
   /// Removes from `input` what belongs to the handshake, and returns whether that is complete.
   bool advance_handshake(std::span<const uint8_t>& input);
+  void omit_ticket();
   bool is_resumed() const;
   CertificateNames get_certificate_names() const;
 

@@ -95,6 +95,9 @@ class TlsSession {
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession();
 
+  /// Call it on the accepting side before the first input. The client then cannot resume this session.
+  void omit_ticket();
+
   bool is_established() const { return peer_.has_value(); }
   bool is_resumed() const { return peer_ && peer_->is_resumed; }
   bool has_received_close_notify() const;

@@ -13,6 +13,8 @@ TlsSession::TlsSession(const TlsContext& context, const std::string& dialed_addr
 
 TlsSession::~TlsSession() = default;
 
+void TlsSession::omit_ticket() { library_connection_->omit_ticket(); }
+
 bool TlsSession::has_received_close_notify() const {
   return records_ != nullptr ? records_->has_received_close_notify()
                              : library_connection_->has_received_close_notify();
