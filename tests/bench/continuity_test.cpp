@@ -125,6 +125,19 @@ TEST(Continuity, ReportsViewerWithoutAFirstFrameUnlessTheEdgesAreFull) {
   }
 }
 
+TEST(Continuity, ReportsRefusedViewerOfTheOnlyFailedEdge) {
+  for (const int failed_count : {1, 2}) {
+    VerifiedRun run("[cluster]\nedges = 3");
+    fail_nodes(run, Role::edge, failed_count);
+    const auto bundles = run.make_bundles();
+    ViewerMeter meter(run.recorder, run.channel, 0, ViewerKind::audience, 0s);
+    meter.handle_bundle(bundles[24], 960ms);
+    meter.handle_error({.code = ErrorCode::capacity_exhausted}, false);
+    meter.handle_bundle(bundles[25], 3200ms);
+    EXPECT_EQ(count_violations(run.recorder.measurements.violations).contains("stall"), failed_count == 1);
+  }
+}
+
 TEST(Continuity, AllowsTheGapsOfTheIdealSystem) {
   for (const char* settings :
        {"frame_rate = '1/3'", "[work.translate]\ndelay_ms = 2500",

@@ -139,6 +139,11 @@ std::vector<TimeInterval> ClusterState::get_shortages() const {
   return shortages_;
 }
 
+bool ClusterState::has_edge_reserve(TimeInterval interval) const {
+  const int64_t edge_count = plan_.scenario.cluster.get_node_count(Role::edge);
+  return count_nodes(Role::edge, interval, NodeEffect::degraded) >= std::max<int64_t>(edge_count - 1, 1);
+}
+
 bool ClusterState::has_capacity(Source pool, Duration start, Duration end) const {
   if (!has_fault_records_) return true;
   const auto& [cluster, work] = std::tie(plan_.scenario.cluster, plan_.scenario.work);

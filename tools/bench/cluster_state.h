@@ -78,6 +78,8 @@ class ClusterState {
 
   /// Whether the healthy processors of `pool` could carry all of its tracks from `start` to `end`.
   bool has_capacity(Source pool, Duration start, Duration end) const;
+  /// Whether at most one of several edges is impaired, so that the others must have room for its viewers.
+  bool has_edge_reserve(TimeInterval interval) const;
   /// Whether the cluster has grounds to suspend or end the admitted `channel` at `now`.
   bool may_end_channel(const ChannelModel& channel, Duration now) const;
   /// Whether a merger failed before the cluster could repair the failure of another.

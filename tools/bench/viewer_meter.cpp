@@ -48,7 +48,9 @@ void ViewerMeter::handle_error(const Error& cause, bool is_final) {
       ++measurements.viewer_disconnect_count;
     } else if (is_final || (cause.code == ErrorCode::capacity_exhausted && cause.redirect.empty())) {
       ++measurements.viewer_refusal_count;
-      is_refused_ = kind_ == ViewerKind::audience && cause.code == ErrorCode::capacity_exhausted;
+      const std::optional<Duration>& last_time = last_arrival_times_.video;
+      is_refused_ = kind_ == ViewerKind::audience && cause.code == ErrorCode::capacity_exhausted &&
+                    !(last_time && recorder_.cluster.has_edge_reserve({*last_time, unbounded_time}));
     }
   }
   set_connected(false);
