@@ -334,14 +334,10 @@ void ReconnectingConnection::handle_suspicion(const ServerConnection& server) {
 }
 
 void ReconnectingConnection::handle_slow_connect(const ServerConnection& server) {
-  std::vector<const std::string*> candidates;
-  for (const std::string& address : addresses_) {
-    if (address != address_ && !is_hedged(address) && !has_failed_recently(address))
-      candidates.push_back(&address);
-  }
-  if (remaining_replacement_count_ == 0 || candidates.empty()) return;
+  const std::string* candidate = remaining_replacement_count_ > 0 ? choose_random_address(false) : nullptr;
+  if (candidate == nullptr) return;
   --remaining_replacement_count_;
-  const std::string& address = *candidates[runtime_.generate_random() % candidates.size()];
+  const std::string& address = *candidate;
   record_failure(server.get_address());
   if (&server == connection_.get()) {
     address_ = address;

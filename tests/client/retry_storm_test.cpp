@@ -42,13 +42,15 @@ class SlowEdge {
 
 class RetryStormTest : public testing::Test {
  protected:
+  void add_viewer(std::vector<std::string> addresses) {
+    viewers.emplace_back(host, ViewerOptions{.addresses = std::move(addresses)},
+                         Viewer::Handlers{.on_accepted = [this](auto&&...) { ++acceptance_count; },
+                                          .on_interrupted = [this](const Error&) { ++interruption_count; }});
+  }
   void add_viewers(size_t count, std::vector<std::string> addresses) {
     for (size_t index = 0; index < count; ++index) {
       std::ranges::rotate(addresses, addresses.begin() + 1);
-      viewers.emplace_back(
-          host, ViewerOptions{.addresses = addresses},
-          Viewer::Handlers{.on_accepted = [this](auto&&...) { ++acceptance_count; },
-                           .on_interrupted = [this](const Error&) { ++interruption_count; }});
+      add_viewer(addresses);
     }
   }
 
@@ -67,6 +69,22 @@ TEST_F(RetryStormTest, QueuedViewersAreServedAsFastAsTheEdgesCanAnswer) {
   EXPECT_EQ(acceptance_count, 600);
   simulation.run_for(5s);
   EXPECT_LE(first.count_connections() + second.count_connections(), 3 * 600);
+}
+
+TEST_F(RetryStormTest, ViewersOfAFailedEdgeSpreadEvenlyAlthoughTheirListsAreEqual) {
+  for (const bool is_silent : {false, true}) {
+    const std::string prefix = is_silent ? "silent" : "closed";
+    std::optional<SlowEdge> failed(std::in_place, simulation, prefix + "0", 100us);
+    const SlowEdge second(simulation, prefix + "1", 100us);
+    const SlowEdge third(simulation, prefix + "2", 100us);
+    for (size_t count = 0; count < 600; ++count) add_viewer({prefix + "0:1", prefix + "1:1", prefix + "2:1"});
+    simulation.run_for(1s);
+    is_silent ? failed->get_host().pause() : failed.reset();
+    simulation.run_for(1s);
+    EXPECT_NEAR(second.count_connections(), 300, 50) << prefix;
+    EXPECT_EQ(second.count_connections() + third.count_connections(), 600) << prefix;
+    viewers.clear();
+  }
 }
 
 TEST_F(RetryStormTest, ViewersOutlastAStallOfTheirOnlyEdge) {

@@ -123,10 +123,12 @@ TEST_F(ViewerTest, ReportsTheFailureOfItsEdgeToTheNextOne) {
 
 TEST_F(ViewerTest, HedgesAnUnansweredRequest) {
   ScriptedEdge third{simulation, "third"};
-  start_viewer({.addresses = {"first:1", "second:1", "third:1"}});
+  start_viewer();
   second.host.pause();
   first.connection.reset();
-  simulation.run_for(190ms);
+  simulation.run_for(5ms);
+  viewer->set_addresses({"first:1", "second:1", "third:1"});
+  simulation.run_for(185ms);
   EXPECT_TRUE(third.requests.empty());
   simulation.run_for(50ms);
   EXPECT_THAT(indexes, ElementsAre(10, 11, 12, 13));

@@ -9,6 +9,9 @@ namespace {
 
 /// The redirects that a client follows: to the root, and then to a leaf of a tree of 585 edges.
 constexpr uint8_t max_redirect_count = 4;
+/// Edges that are full at the admission limit reach exactly 1 with the viewers of a failed one, and the
+/// prediction is off by a few percent.
+constexpr double max_resuming_load = 1.1;
 constexpr Duration max_loop_lag = 150ms;
 constexpr Duration min_retry_delay = 500ms;
 /// Clients add up to a half, and capacity that becomes free is to be in use again within 5 s.
@@ -66,7 +69,8 @@ std::optional<std::string> ViewerAdmission::find_exceeded_limit(const WatchReque
     return fmt::format("max_viewer_count={}", options_.max_viewer_count);
   // A viewer with a cursor has lost its edge, and may use the reserve.
   const bool is_resuming = request.cursor.has_value();
-  const double max_load = is_resuming ? 1 : EdgeCapacity::get_admission_limit(topology_.count_edges());
+  const double max_load =
+      is_resuming ? max_resuming_load : EdgeCapacity::get_admission_limit(topology_.count_edges());
   if (const double load = load_.predict_load(channel); load > max_load)
     return fmt::format("processor time: load={:.2f} exceeds max_load={:.2f}", load, max_load);
   if (load_.is_catching_up()) return "processor time: its viewers are catching up";

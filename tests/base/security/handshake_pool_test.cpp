@@ -72,20 +72,21 @@ class HandshakePoolTest : public testing::Test {
     return Credentials(directory_.get_path() / name).get_tls_files();
   }
 
-  /// Passes a connection to pool_, and returns its client's end, which has sent `input`.
-  UniqueDescriptor accept_connection(const Bytes& input) {
+  UniqueDescriptor accept_connection(const Bytes& input) { return accept_connection(pool_, input); }
+  /// Passes a connection to `pool`, and returns its client's end, which has sent `input`.
+  static UniqueDescriptor accept_connection(HandshakePool& pool, const Bytes& input) {
     SocketPair sockets;
     EXPECT_EQ(send(sockets.client.get(), input.data(), input.size(), 0), std::ssize(input));
-    pool_.start_handshake(std::make_shared<Handshake>(std::move(sockets.server), "", [](const auto&) {}));
+    pool.start_handshake(std::make_shared<Handshake>(std::move(sockets.server), "", [](const auto&) {}));
     return std::move(sockets.client);
   }
 
-  /// Blocks the thread of pool_ until `release` opens.
-  void block_pool(std::latch& release) {
+  /// Blocks the thread of `pool` until `release` opens.
+  static void block_pool(HandshakePool& pool, std::latch& release) {
     SocketPair sockets;
     sockets.client = {};
     const auto blocked = std::make_shared<std::latch>(1);
-    pool_.start_handshake(
+    pool.start_handshake(
         std::make_shared<Handshake>(std::move(sockets.server), "", [blocked, &release](const auto&) {
           blocked->count_down();
           release.wait();
@@ -102,7 +103,7 @@ class HandshakePoolTest : public testing::Test {
 };
 
 TEST_F(HandshakePoolTest, SkipsPeersThatHaveClosed) {
-  block_pool(release_);
+  block_pool(pool_, release_);
   for (int count = 0; count < 100; ++count) accept_connection(client_hello_);
   const UniqueDescriptor client = accept_connection(client_hello_);
   release_.count_down();
@@ -112,7 +113,7 @@ TEST_F(HandshakePoolTest, SkipsPeersThatHaveClosed) {
 }
 
 TEST_F(HandshakePoolTest, RefusesTheExcessOfABurstAndServesTheRest) {
-  block_pool(release_);
+  block_pool(pool_, release_);
   std::vector<UniqueDescriptor> clients;
   while (clients.size() < HandshakeWorker::max_queued_count + 500)
     clients.push_back(accept_connection(client_hello_));
@@ -134,7 +135,7 @@ TEST_F(HandshakePoolTest, SilentConnectionsDoNotKeepAClientOut) {
 }
 
 TEST_F(HandshakePoolTest, WaitingForTheOwnPoolIsProgressAndWaitingForThePeerIsNot) {
-  block_pool(release_);
+  block_pool(pool_, release_);
   SocketPair sockets;
   std::promise<std::string> failure_reason;
   const auto handshake = std::make_shared<Handshake>(
@@ -217,6 +218,29 @@ TEST_F(TlsResumptionTest, AClientResumesOnAnyThreadOfTheServerButNotForAnotherHo
   EXPECT_TRUE(connect(client, server, "127.0.0.1:1", 1).is_resumed);
   EXPECT_THAT([&] { connect(client, server, "127.0.0.4:1"); },
               testing::ThrowsMessage<TlsError>(HasSubstr("IP address mismatch")));
+}
+
+TEST_F(TlsResumptionTest, AViewerGetsNoTicketWhileManyOthersWait) {
+  const TlsContext server(TlsUsage::server, files_);
+  for (const int waiting_count : {0, 100}) {
+    const TlsContext client(TlsUsage::client, {.authority = files_.authority});
+    std::latch release(1);
+    HandshakePool pool(server, 1);
+    block_pool(pool, release);
+    TlsSession session(client, "127.0.0.1:1");
+    const Bytes hello = session.get_output().take_all();
+    std::vector<UniqueDescriptor> clients;
+    for (int count = 0; count <= waiting_count; ++count) clients.push_back(accept_connection(pool, hello));
+    release.count_down();
+    // The server closes the connection after the handshake and any ticket.
+    const UniqueDescriptor& socket = clients[waiting_count / 10];
+    for (std::string input; is_answered(socket);) {
+      receive_plaintext(socket.get(), &session, input);
+      send_queue(socket.get(), session.get_output());
+    }
+    ASSERT_TRUE(session.is_established());
+    EXPECT_EQ(connect(client, server).is_resumed, waiting_count == 0);
+  }
 }
 
 TEST_F(TlsResumptionTest, ASessionCannotOutlastEitherCertificate) {
