@@ -5,7 +5,7 @@ namespace tracksplit {
 void SwitchAdvisor::send_advice(const std::string& channel_name, const NodeEntry* target) {
   const ViewerProtocol protocol = writer_.get_protocol();
   std::string address;
-  if (const NodeEntry* edge = target != nullptr ? target : context_.topology.find_substitute(channel_name))
+  if (const NodeEntry* edge = target != nullptr ? target : context_.admission.find_substitute(channel_name))
     address = get_viewer_address(*edge, protocol);
   if (target != nullptr && address.empty()) return;
   if (address.empty()) {

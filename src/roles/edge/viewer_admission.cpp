@@ -20,6 +20,8 @@ constexpr Duration max_retry_delay = 3s;
 constexpr Duration retry_spacing = 4ms;
 /// All edges together send about this many viewers per window to a channel's first edge.
 constexpr size_t max_gathered_count = 400;
+/// The same for each avoided edge, which also sends away the viewers that it has.
+constexpr size_t max_substituted_count = max_gathered_count / 8;
 /// Of spread_mbit_s, for each channel of an edge whose other channels send the larger share. The smaller one
 /// is for many edges, where those that got the most large parts would be far above the mean.
 constexpr double min_spread_share = 0.1;
@@ -104,6 +106,13 @@ Error ViewerAdmission::make_failover_redirect(ViewerProtocol protocol, std::stri
           .redirect = get_viewer_address(*edge, protocol)};
 }
 
+const NodeEntry* ViewerAdmission::find_substitute(const std::string& channel_name) {
+  const NodeEntry* edge = topology_.find_substitute(channel_name);
+  return edge == nullptr || count_gathered_viewer(channel_name) <= max_substituted_count
+             ? edge
+             : topology_.choose_other_edge();
+}
+
 size_t ViewerAdmission::get_gathering_share() {
   return 1 + max_gathered_count / (topology_.count_edges() + 1);
 }
@@ -112,7 +121,7 @@ const NodeEntry* ViewerAdmission::find_steering_target(const WatchRequest& reque
                                                        bool is_full) {
   // A viewer whose edge has failed is served at once, and moves later.
   if (request.redirect_count == 0) {
-    if (const NodeEntry* edge = topology_.find_substitute(request.channel)) return edge;
+    if (const NodeEntry* edge = find_substitute(request.channel)) return edge;
   }
   if (!topology_.has_trees() || (!is_first_request(request) && request.redirect_count >= max_redirect_count))
     return nullptr;
@@ -122,7 +131,7 @@ const NodeEntry* ViewerAdmission::find_steering_target(const WatchRequest& reque
     // gains one subscriber instead of one per edge that they try.
     const size_t rank = request.redirect_count == redirect_counts::after_failure ? 1 : 0;
     const NodeEntry* edge = topology_.find_ranked_edge(request.channel, rank);
-    if (edge != nullptr && count_gathered_viewer(channel)) return edge;
+    if (edge != nullptr && count_gathered_viewer(request.channel) <= get_gathering_share()) return edge;
   }
   const Audience audience = load_.get_audience(request.channel);
   const double mbit_s = static_cast<double>(audience.viewer_count) * audience.rate.bytes_per_second * 8 / 1e6;
@@ -140,12 +149,12 @@ const NodeEntry* ViewerAdmission::find_steering_target(const WatchRequest& reque
 }
 
 // Otherwise a flash crowd would pass through one edge, and be limited by that edge's TLS handshakes.
-bool ViewerAdmission::count_gathered_viewer(ChannelId channel) {
+size_t ViewerAdmission::count_gathered_viewer(const std::string& channel_name) {
   if (runtime_.now() >= gathering_window_end_) {
     gathered_counts_.clear();
     gathering_window_end_ = runtime_.now() + gathering_window;
   }
-  return ++gathered_counts_[channel] <= get_gathering_share();
+  return ++gathered_counts_[channel_name];
 }
 
 Error ViewerAdmission::refuse_for_capacity(const WatchRequest& request, ViewerProtocol protocol,

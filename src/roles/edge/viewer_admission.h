@@ -27,6 +27,8 @@ class ViewerAdmission {
   /// The same for a viewer of `channel_name` that this edge can no longer serve. A small audience stays
   /// together, so that no further edges must carry the channel.
   Error make_failover_redirect(ViewerProtocol protocol, std::string reason, const std::string& channel_name);
+  /// Like EdgeTopology::find_substitute, but a crowd spreads over all edges.
+  const NodeEntry* find_substitute(const std::string& channel_name);
   void start_draining() { is_draining_ = true; }
 
   bool is_draining() const { return is_draining_; }
@@ -35,8 +37,8 @@ class ViewerAdmission {
   const NodeEntry* find_steering_target(const WatchRequest& request, ChannelId channel, bool is_full);
   /// The viewers of one channel that this edge may send to its entry edge at once.
   size_t get_gathering_share();
-  /// Returns false once so many viewers ask for `channel` that the edge had better serve them itself.
-  bool count_gathered_viewer(ChannelId channel);
+  /// Returns the viewers of the current window, this one included.
+  size_t count_gathered_viewer(const std::string& channel_name);
   /// Returns the limit that one more viewer would exceed.
   std::optional<std::string> find_exceeded_limit(const WatchRequest& request, ChannelId channel);
   Error refuse_for_capacity(const WatchRequest& request, ViewerProtocol protocol, std::string reason);
@@ -48,7 +50,7 @@ class ViewerAdmission {
   const EdgeOptions& options_;
   bool is_draining_ = false;
   /// The viewers that were sent to each channel's first edges in the current window.
-  std::map<ChannelId, size_t> gathered_counts_;
+  std::map<std::string, size_t> gathered_counts_;
   Instant gathering_window_end_;
   /// When the last refused viewer is due to return.
   Instant last_retry_time_;

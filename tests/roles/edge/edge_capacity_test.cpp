@@ -70,6 +70,23 @@ TEST_F(EdgeCapacityTest, FullEdgesHaveAReserveForTheViewersOfAFailedOne) {
   EXPECT_GE(count_served_viewers(1s), viewer_count);
 }
 
+TEST_F(EdgeCapacityTest, FullEdgesRefuseNoViewerOfAFailedOne) {
+  add_edges(3);
+  add_viewers(650);
+  simulation.run_for(2s);
+  std::vector<Recording*> served;
+  for (Recording& recording : recordings) {
+    recording.interruptions.clear();
+    if (!recording.arrival_times.empty()) served.push_back(&recording);
+  }
+  edges.front().crash();
+  simulation.run_for(2s);
+  const auto is_refused = [](const Recording* recording) {
+    return std::ranges::count(recording->interruptions, ErrorCode::capacity_exhausted) != 0;
+  };
+  EXPECT_EQ(std::ranges::count_if(served, is_refused), 0);
+}
+
 TEST_F(EdgeCapacityTest, BusyEdgeRefusesTheHedgesThatItsOwnStallHasCaused) {
   add_edges(1);
   add_viewers(200);

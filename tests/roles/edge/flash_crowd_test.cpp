@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "roles/edge/edge_fixture.h"
 
 namespace tracksplit {
@@ -34,6 +36,27 @@ TEST_F(FlashCrowdTest, CrowdDoesNotPassThroughOneEdge) {
   add_viewers(2000, 50us);
   simulation.run_for(100ms);
   EXPECT_LT(find_maximum({"/counters/admitted_viewer_count", "/counters/refused_viewer_count"}), 500);
+  for (const Recording& recording : recordings) expect_live(recording);
+}
+
+TEST_F(FlashCrowdTest, CrowdOfAnAvoidedEdgeDoesNotPassThroughOneEdge) {
+  const auto add_crowd = [&] {
+    for (size_t count = 0; count < 300; ++count) add_viewer({.addresses = {edges.front().address}});
+  };
+  add_crowd();
+  simulation.run_for(200ms);
+  ASSERT_GT(edges.front().get_metric("/item_count"), 290);
+  const NodeId avoided = edges.front().directory->get_self_id();
+  view.nodes.at(avoided).is_avoided = true;
+  view.notify_node_change(avoided);
+  add_crowd();
+  simulation.run_for(2200ms);
+  EXPECT_EQ(edges.front().get_metric("/item_count"), 0);
+  for (const EdgeNode& node : edges | std::views::drop(1)) {
+    EXPECT_LT(node.get_metric("/counters/admitted_viewer_count") +
+                  node.get_metric("/counters/refused_viewer_count"),
+              200);
+  }
   for (const Recording& recording : recordings) expect_live(recording);
 }
 
