@@ -36,7 +36,8 @@ constexpr Duration membership_timeout = 2s;
 constexpr Duration stall_timeout = 5s;
 constexpr int max_timeout_doubling_count = 5;
 constexpr Duration waiting_warning_interval = 10s;
-constexpr Duration alarm_check_interval = 1s;
+/// Between the checks of a serving member's quorum and alarms.
+constexpr Duration health_check_interval = 1s;
 constexpr int max_read_attempt_count = 3;
 
 struct PeerSurvey {
@@ -333,14 +334,17 @@ class EtcdMember::Supervisor {
     set_phase(MemberPhase::voting);
     EtcdMetadata metadata(make_endpoint(options_.client_listen_address));
     auto stall_start_time = Clock::now();
-    auto alarm_check_time = stall_start_time + alarm_check_interval;
+    auto health_check_time = stall_start_time;
+    auto alarm_check_time = stall_start_time + health_check_interval;
     for (; etcd_.is_running(); sleep_for(status_.is_serving ? supervision_interval : retry_interval)) {
       etcd_.limit_log_size();
+      if (Clock::now() < health_check_time) continue;
       if (metadata.has_quorum(query_timeout)) {
         stall_start_time = Clock::now();
+        if (status_.is_serving) health_check_time = stall_start_time + health_check_interval;
         if (stall_start_time >= alarm_check_time) {
           try_clear_space_alarm(metadata);
-          alarm_check_time = Clock::now() + alarm_check_interval;
+          alarm_check_time = stall_start_time + health_check_interval;
         }
         if (!status_.is_serving) try_start_serving(metadata);
         continue;

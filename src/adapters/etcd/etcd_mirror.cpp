@@ -43,6 +43,13 @@ std::optional<StoreContents> EtcdMirror::wait_for_contents(const std::string& le
   return contents;
 }
 
+std::optional<LeaderRecord> EtcdMirror::find_recent_leader(Duration max_age) {
+  const std::lock_guard lock(mutex_);
+  if (leader_records_.empty() || std::chrono::steady_clock::now() - change_time_ > max_age)
+    return std::nullopt;
+  return leader_records_.back();
+}
+
 void EtcdMirror::follow_members() {
   for (size_t index = 0;; ++index) {
     std::unique_lock lock(mutex_);
@@ -74,6 +81,7 @@ void EtcdMirror::apply_changes(StoreContents changes) {
   }
   if (leader_records_.size() == max_leader_record_count) leader_records_.pop_front();
   leader_records_.push_back(std::move(changes.leader));
+  change_time_ = std::chrono::steady_clock::now();
   change_.notify_all();
 }
 

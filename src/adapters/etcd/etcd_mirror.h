@@ -24,6 +24,8 @@ class EtcdMirror {
   /// Returns the contents at or after the transaction that has written `leader_value`. Returns nothing if the
   /// mirror has no copy, or that transaction does not arrive within `timeout`.
   std::optional<StoreContents> wait_for_contents(const std::string& leader_value, Duration timeout);
+  /// Returns the leader record if its latest write has arrived within `max_age`.
+  std::optional<LeaderRecord> find_recent_leader(Duration max_age);
 
  private:
   void follow_members();
@@ -37,6 +39,7 @@ class EtcdMirror {
   std::map<std::string, std::string> entries_;
   /// The latest ones, or none without a copy. A value is unique, whereas a restored etcd repeats revisions.
   std::deque<LeaderRecord> leader_records_;
+  std::chrono::steady_clock::time_point change_time_;
   std::thread thread_;
 };
 

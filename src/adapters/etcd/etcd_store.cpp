@@ -62,6 +62,19 @@ class EtcdStore::Worker {
     });
   }
 
+  /// Call it on the worker thread. While the leader renews its record, the watch delivers that, so a standby
+  /// sends no request. It never gets a record older than one that etcd has returned.
+  LeaderRecord read_leader(EtcdMetadata& member, EtcdMirror& mirror, Duration timeout) {
+    const std::optional<LeaderRecord> record = mirror.find_recent_leader(renewal_delay);
+    return record && record->revision >= last_revision_ ? *record
+                                                        : track_revision(member.read_leader(timeout));
+  }
+
+  LeaderRecord track_revision(LeaderRecord record) {
+    last_revision_ = record.revision;
+    return record;
+  }
+
   /// Call it on the worker thread, with a record that this process has written.
   void schedule_renewal(const LeaderRecord& record, Clock::time_point end_time) {
     renewal_timer_.expires_after(renewal_delay);
@@ -107,6 +120,7 @@ class EtcdStore::Worker {
   const EtcdStoreOptions options_;
   std::deque<EtcdMetadata> members_;
   size_t member_index_ = 0;
+  int64_t last_revision_ = 0;
   bool is_server_checked_ = false;
   Clock::time_point next_warning_time_;
   Duration timeout_ = min_timeout;
@@ -125,7 +139,10 @@ EtcdStore::~EtcdStore() = default;
 void EtcdStore::read_leader(LeaderHandler on_done) {
   mirror_->set_enabled(!is_member_serving_ || is_member_serving_());
   worker_->submit_operation(
-      [](EtcdMetadata& member, Duration timeout) { return member.read_leader(timeout); }, std::move(on_done));
+      [worker = worker_.get(), mirror = mirror_.get()](EtcdMetadata& member, Duration timeout) {
+        return worker->read_leader(member, *mirror, timeout);
+      },
+      std::move(on_done));
 }
 
 void EtcdStore::read_contents(ContentsHandler on_done) {
@@ -144,10 +161,11 @@ void EtcdStore::commit(StoreTransaction transaction, LeaderHandler on_done) {
         Duration commit_timeout = timeout;
         for (const StoreWrite& write : transaction.writes)
           commit_timeout += timeout_per_write + timeout_per_kibibyte * (std::ssize(write.value) / 1024);
-        LeaderRecord record = member.commit_transaction(transaction, commit_timeout);
+        LeaderRecord record = worker->track_revision(member.commit_transaction(transaction, commit_timeout));
         if (!record.value.empty() && record.value == transaction.leader_value)
           worker->schedule_renewal(record, Clock::now() + max_renewal_time);
-        if (!worker->is_external()) member.sync_commit_index(timeout);
+        // A restore from one disk vacates the leader record, so a mere renewal need not be found there.
+        if (!worker->is_external() && !transaction.writes.empty()) member.sync_commit_index(timeout);
         return record;
       },
       std::move(on_done));

@@ -50,6 +50,8 @@ class MetadataStore {
 
   virtual ~MetadataStore() = default;
 
+  /// While the record is being renewed, the result may lack the latest write. It is never older than an
+  /// earlier result, and `commit` compares the current record.
   virtual void read_leader(LeaderHandler on_done) = 0;
   /// Does not delay other requests.
   virtual void read_contents(ContentsHandler on_done) = 0;

@@ -237,7 +237,9 @@ TEST_F(EtcdMemberTest, WritesContinueAfterOldRevisionsHaveFilledTheQuota) {
   ASSERT_NO_FATAL_FAILURE(start_cluster());
   LeaderRecord record = read_contents(0).leader;
   for (int index = 0; index < 30; ++index) {
-    record = commit(0, {record.revision, std::to_string(index), {{"key", std::string(300'000, 'x')}}});
+    // The store renews the record during a slow commit, so a leader also names the value that it has written.
+    record = commit(
+        0, {record.revision, std::to_string(index), {{"key", std::string(300'000, 'x')}}, record.value});
     ASSERT_EQ(record.value, std::to_string(index));
   }
 }

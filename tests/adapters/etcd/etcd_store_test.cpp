@@ -116,6 +116,36 @@ TEST_F(EtcdStoreTest, MirrorFollowsWritesAndDeletions) {
   EXPECT_FALSE(mirror.wait_for_contents("unwritten", 50ms));
 }
 
+TEST_F(EtcdStoreTest, MirrorOffersTheLeaderRecordOnlyWhileItIsRecent) {
+  EtcdMirror mirror({endpoint_});
+  EXPECT_FALSE(mirror.find_recent_leader(timeout));
+  commit_transaction({0, "first"});
+  mirror.set_enabled(true);
+  wait_for_entries(mirror, "first");
+  EXPECT_EQ(mirror.find_recent_leader(timeout).value_or(LeaderRecord{}).value, "first");
+  EXPECT_FALSE(mirror.find_recent_leader(0us));
+}
+
+TEST_F(EtcdStoreTest, ReadIsNeverOlderThanAnEarlierResult) {
+  const auto read_leader = [this] {
+    std::optional<LeaderRecord> result;
+    for (const Instant end_time = loop_.now() + timeout; !result && loop_.now() < end_time; loop_.run()) {
+      store_.read_leader([&](std::optional<LeaderRecord> record) {
+        result = std::move(record);
+        loop_.stop();
+      });
+    }
+    return result.value();
+  };
+  LeaderRecord record = commit_transaction({0, "0"});
+  for (int index = 1; index <= 50; ++index) {
+    const LeaderRecord read_record = read_leader();
+    ASSERT_GE(read_record.revision, record.revision);
+    ASSERT_EQ(read_record.value, record.value);
+    record = commit_transaction({record.revision, std::to_string(index), {}, record.value});
+  }
+}
+
 TEST_F(EtcdStoreTest, MirrorKeepsNothingOfAReplacedCluster) {
   commit_transaction({0, "first", {{"old", "value"}}});
   EtcdMirror mirror({endpoint_});
