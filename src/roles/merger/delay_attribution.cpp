@@ -15,6 +15,10 @@ constexpr Duration max_span_interruption = 1s;
 constexpr int64_t baseline_rise_divisor = 50;
 /// Input that is less late cannot be the largest of a late frame's three shares.
 constexpr Duration min_input_lateness = late_frame_threshold / 3;
+/// The wait of a frame that may become late is attributed from this lateness on.
+constexpr Duration min_attributed_wait = late_frame_threshold / 2;
+
+constexpr auto get_wait_time = [](const auto& item) { return item.second.time; };
 
 /// The offset between the two clocks is unknown, so only differences of these values have a meaning.
 Duration compute_age(SourceTime timestamp, Instant now) {
@@ -55,17 +59,28 @@ void DelayAttribution::observe_unit(const Unit& unit, NodeId ingest, Instant now
   }
 
   const Duration frame_interval = state_.get_config().request.rates.video.unit_interval;
-  if (is_overdue_ || !output_baseline_.is_exceeded(compute_age(output_time_, now),
-                                                   frame_interval + late_frame_threshold / 2))
-    return;
-  is_overdue_ = true;
-  // The frames behind a stall are overdue too, although their processor may have changed since.
-  if (recent_spans_.empty() || now - recent_spans_.back().end_time > late_frame_threshold + frame_interval ||
-      blocking_processor_ == NodeId::none)
-    blocking_processor_ = find_blocking_processor();
+  const Duration overdue_time =
+      output_baseline_.compute_excess(compute_age(output_time_, now)) - frame_interval;
+  if (overdue_time > std::max(min_attributed_wait, total_wait_time_)) update_waits(overdue_time);
 }
 
-NodeId DelayAttribution::find_blocking_processor() const {
+void DelayAttribution::update_waits(Duration lateness) {
+  if (lateness > total_wait_time_) {
+    const TrackIndex track = find_blocking_track();
+    TrackWait& wait = waits_[track];
+    if (wait.processor == NodeId::none) wait.processor = state_.get_lease(track).processor;
+    wait.time += lateness - std::exchange(total_wait_time_, lateness);
+  }
+  while (total_wait_time_ > lateness) {
+    const auto longest = std::ranges::max_element(waits_, {}, get_wait_time);
+    const Duration time = std::min(longest->second.time, total_wait_time_ - lateness);
+    total_wait_time_ -= time;
+    longest->second.time -= time;
+    if (longest->second.time == 0us) waits_.erase(longest);
+  }
+}
+
+TrackIndex DelayAttribution::find_blocking_track() const {
   const ChannelConfig& config = state_.get_config();
   const TrackBuffers& buffers = state_.get_buffers();
   const auto get_time = [&](TrackIndex track) { return get_track_times(state_, track).first; };
@@ -83,13 +98,18 @@ NodeId DelayAttribution::find_blocking_processor() const {
         std::views::iota(int{*first_lane}, *first_lane + config.tracks[*first_lane].get_lane().count);
     track = std::ranges::min(lanes, {}, [&](TrackIndex lane) { return buffers.get_watermark(lane); });
   }
-  return state_.get_lease(track).processor;
+  return track;
 }
 
 void DelayAttribution::observe_release(LogIndex index, SourceTime output_time, Instant now) {
   output_time_ = output_time;
-  is_overdue_ = false;
-  uncommitted_.push_back({index, output_time, now, blocking_processor_});
+  const Duration lateness = output_baseline_.compute_excess(compute_age(output_time, now));
+  // The track that the frame has waited for is known only if a unit has arrived meanwhile.
+  if (waits_.empty() || lateness < total_wait_time_)
+    update_waits(lateness > min_attributed_wait ? lateness : 0us);
+  const NodeId processor =
+      waits_.empty() ? NodeId::none : std::ranges::max_element(waits_, {}, get_wait_time)->second.processor;
+  uncommitted_.push_back({index, output_time, now, processor});
 }
 
 DelayAttribution::LateInput DelayAttribution::take_late_input(SourceTime output_time) {

@@ -64,7 +64,7 @@ class DelayAttribution {
    public:
     /// Returns by how much `delay` exceeds the baseline.
     Duration add_sample(Duration delay, SourceTime timestamp);
-    bool is_exceeded(Duration delay, Duration margin) const { return minimum_ && delay > *minimum_ + margin; }
+    Duration compute_excess(Duration delay) const { return delay - minimum_.value_or(delay); }
 
    private:
     std::optional<Duration> minimum_;
@@ -81,9 +81,18 @@ class DelayAttribution {
     Instant time;
     NodeId processor = NodeId::none;
   };
+  /// The part of the output's lateness that has arisen while it waited for one track.
+  struct TrackWait {
+    Duration time{};
+    /// As of the start of the wait. A failover may have replaced it since, and its successor inherits the
+    /// lag.
+    NodeId processor = NodeId::none;
+  };
 
-  /// Returns the processor of the first track on the way to the slowest output that has undecided input.
-  NodeId find_blocking_processor() const;
+  /// Returns the first track on the way to the slowest output that has undecided input.
+  TrackIndex find_blocking_track() const;
+  /// Makes the waits add up to `lateness`, by adding to the blocking track's or taking from the longest.
+  void update_waits(Duration lateness);
   /// Returns the latest input that the bundle at `output_time` has waited for, and forgets earlier input.
   LateInput take_late_input(SourceTime output_time);
   void record_late_frame(DelayCause cause, Duration lateness, Instant now);
@@ -99,9 +108,8 @@ class DelayAttribution {
   NodeId last_timely_ingest_ = NodeId::none;
   SlidingWindow<PendingRelease> uncommitted_;
   SourceTime output_time_;
-  /// Sampled while the output is overdue: once it continues, a failover may have replaced that processor.
-  NodeId blocking_processor_ = NodeId::none;
-  bool is_overdue_ = false;
+  std::map<TrackIndex, TrackWait> waits_;
+  Duration total_wait_time_{};
   std::optional<Duration> paused_time_;
   Duration last_pause_{};
   Instant last_pause_end_time_;

@@ -143,6 +143,24 @@ TEST_P(DelayAttributionTest, LateFramesNameThePausedNode) {
   EXPECT_EQ(list_delay_causes(), std::set{hop + ' ' + node.host.get_name()});
 }
 
+using VideoDelayAttributionTest = DelayAttributionTest;
+INSTANTIATE_TEST_SUITE_P(Video, VideoDelayAttributionTest, testing::Values(Role::video_processor));
+
+TEST_P(VideoDelayAttributionTest, PauseRightAfterLateAudioNamesTheVideoProcessor) {
+  SimulatedRuntime& video_host = find_busiest_node().host;
+  SimulatedRuntime& audio_host = find_denoiser().host;
+  audio_host.pause();
+  run_for(200ms);
+  video_host.pause();
+  run_for(40ms);
+  audio_host.resume();
+  run_for(260ms);
+  video_host.resume();
+  run_for(1s);
+  EXPECT_EQ(list_delay_causes(),
+            (std::set{"processing " + audio_host.get_name(), "processing " + video_host.get_name()}));
+}
+
 using MergerHealthTest = NodeHealthTest;
 INSTANTIATE_TEST_SUITE_P(Mergers, MergerHealthTest, testing::Values(Role::merger));
 
