@@ -104,7 +104,7 @@ class Edge::Impl {
         .role = Role::edge,
         .node_id = directory_.get_self_id(),
         .is_ready = is_registered && !admission_.is_draining(),
-        .item_count = load_.get_viewer_count(),
+        .item_count = count_external_viewers(),
         .counters = {{"admitted_viewer_count", viewers.admitted_viewer_count},
                      {"refused_viewer_count", viewers.refused_viewer_count},
                      {"slow_viewer_count", viewers.slow_viewer_count},
@@ -204,10 +204,14 @@ class Edge::Impl {
     return report;
   }
 
+  uint32_t count_external_viewers() const {
+    return static_cast<uint32_t>(load_.get_viewer_count() - context_.internal_viewer_count);
+  }
+
   NodeLoad get_load() const {
     const auto viewer_count = static_cast<uint32_t>(load_.get_viewer_count());
     const float share = static_cast<float>(viewer_count) / static_cast<float>(options_.max_viewer_count);
-    return {.item_count = viewer_count,
+    return {.item_count = count_external_viewers(),
             .pressure = std::max(share, runtime_.get_utilization()),
             .late_echo_share = links_.compute_late_echo_share(),
             .network_delay = links_.get_network_delay()};

@@ -30,6 +30,8 @@ struct ViewerContext {
   /// Must destroy the session with this id.
   std::function<void(uint64_t id)> on_finished;
   ViewerCounters counters;
+  /// The admitted sessions of packagers, recorders, pushes and thumbnails. They are load, but no audience.
+  size_t internal_viewer_count = 0;
 };
 
 }  // namespace tracksplit

@@ -31,7 +31,7 @@ ViewerSession::ViewerSession(ViewerContext& context, uint64_t id, std::unique_pt
 
 ViewerSession::~ViewerSession() {
   leave_write_group();
-  if (state_ == State::watching) context_.admission.release_viewer(request_.channel);
+  release_admission();
 }
 
 void ViewerSession::handle_feed_change() {
@@ -192,9 +192,16 @@ void ViewerSession::resolve_channel() {
                                                            writer_.is_internal()))
     return close(*refusal);
   ++context_.counters.admitted_viewer_count;
+  if (writer_.is_internal()) ++context_.internal_viewer_count;
   set_state(State::watching);
   position_.start_reading(target.channel, target.first_bundle);
   advance_state();
+}
+
+void ViewerSession::release_admission() {
+  if (state_ != State::watching) return;
+  context_.admission.release_viewer(request_.channel);
+  if (writer_.is_internal()) --context_.internal_viewer_count;
 }
 
 void ViewerSession::advance_state() {
@@ -237,7 +244,7 @@ void ViewerSession::start_closing() {
     connection_->send_encoded(web_socket::encode_close_frame());
   leave_write_group();
   position_.detach_from_feed();
-  if (state_ == State::watching) context_.admission.release_viewer(request_.channel);
+  release_admission();
   set_state(State::closing);
   schedule_timer();
 }

@@ -44,6 +44,7 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   void handle_timer();
   void schedule_timer();
   void resolve_channel();
+  void release_admission();
 
   void advance_state();
   void join_write_group();
