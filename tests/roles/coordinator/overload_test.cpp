@@ -257,6 +257,35 @@ TEST(LoadSignalTest, OnlyAnUnthrottledNodeGrowsFastAndOnlyToItsNominalCount) {
   EXPECT_LE(count_starts({.pressure = 0.25F, .paused_share = 0.05F}, 12, 600), 40);
 }
 
+TEST(LoadSignalTest, NodeReplacesEndedChannelsAtOnceUnlessItHasHadAShortage) {
+  const NodeLoad busy_load{.pressure = 0.75F, .queueing_delay = 2ms};
+  const auto count_starts = [&](const NodeLoad& last_load, int later_count, int64_t nominal_count) {
+    LoadSignal signal;
+    for (int index = 0; index < 12; ++index)
+      signal.add_report(Role::merger, busy_load, 500, load_report_interval);
+    for (int index = 0; index < 2; ++index)
+      signal.add_report(Role::merger, last_load, 500, load_report_interval);
+    for (int index = 0; index < later_count; ++index)
+      signal.add_report(Role::merger, busy_load, 40, load_report_interval);
+    return signal.count_allowed_starts(40, INT64_MAX, nominal_count);
+  };
+  EXPECT_GE(count_starts(busy_load, 2, 600), 460);
+  EXPECT_EQ(count_starts(busy_load, 2, 100), 60);
+  EXPECT_LE(count_starts(busy_load, 41, 600), 10);
+  EXPECT_LE(count_starts({.pressure = 0.95F, .queueing_delay = 9ms}, 2, 600), 10);
+  NodeLoad starved_load = busy_load;
+  starved_load.is_starved = true;
+  EXPECT_LE(count_starts(starved_load, 2, 600), 10);
+}
+
+TEST(LoadSignalTest, StartsThatAnIngestHasNotCountedYetAreNoEndedChannels) {
+  LoadSignal signal;
+  for (int index = 0; index < 12; ++index)
+    signal.add_report(Role::ingest, {.pressure = 0.75F, .queueing_delay = 2ms}, 100, load_report_interval);
+  signal.count_start(signal.count_allowed_starts(100, INT64_MAX, 600));
+  EXPECT_EQ(signal.count_allowed_starts(100, INT64_MAX, 600), 0);
+}
+
 TEST(LoadSignalTest, UtilizationLimitsTheFirstStarts) {
   for (const auto& [pressure, expected_count] : {std::pair(0.02F, 20), {0.125F, 12}, {0.5F, 4}}) {
     LoadSignal signal;

@@ -37,6 +37,7 @@ constexpr double unthrottled_growth_factor = 5;
 constexpr Duration max_unthrottled_iteration = 2ms;
 /// A larger share outweighs all earlier reports.
 constexpr float max_unthrottled_paused_share = 0.1F;
+constexpr Duration peak_lifetime = 10s;
 
 bool has_short_iterations(const NodeLoad& load) {
   return load.pressure > 0 && 2 * load.queueing_delay <= load.pressure * max_unthrottled_iteration;
@@ -153,6 +154,18 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
     unthrottled_samples_.reset();
   channel_counts_ = {channel_count, channel_counts_[0]};
   start_counts_ = {0, start_counts_[0], start_counts_[1]};
+  update_peak_count(load, channel_count - count_unmeasured_starts());
+}
+
+void LoadSignal::update_peak_count(const NodeLoad& load, int64_t measured_count) {
+  // One overloaded report may only show the work of ending many channels.
+  if (load.is_starved || load.has_cutoff || load.paused_share > max_unthrottled_paused_share ||
+      std::max(cpu_.get_confirmed_level(), disk_.get_confirmed_level()) >= overloaded ||
+      ++peak_report_count_ > peak_lifetime / load_report_interval)
+    peak_count_ = 0;
+  if (measured_count < peak_count_ || get_level() >= overloaded || load.is_starved) return;
+  peak_count_ = measured_count;
+  peak_report_count_ = 0;
 }
 
 int64_t LoadSignal::count_unmeasured_starts() const {
@@ -170,13 +183,22 @@ int64_t LoadSignal::count_allowed_starts(int64_t channel_count, int64_t disk_win
     return static_cast<int64_t>(std::ceil(count * headroom_ * headroom_));
   };
   int64_t scaled_window = scale_window(window);
+  // An ingest's count lags behind its starts, which makes `measured_count` too low during a burst.
+  const int64_t carried_count = std::max(measured_count, std::ranges::min(channel_counts_));
   // The starts themselves lengthen the iterations, so the reports before them count too.
   if (2 * unthrottled_samples_.count() >= unthrottled_samples_.size()) {
-    // An ingest's count lags behind its starts, which makes `measured_count` too low during a burst.
-    const int64_t carried_count = std::max(measured_count, std::ranges::min(channel_counts_));
     scaled_window = std::max(
         scaled_window, std::min(scale_window(unthrottled_growth_factor * static_cast<double>(carried_count)),
                                 nominal_count - carried_count));
+  }
+  // A loop that has just carried many channels has had long iterations, which does not mean that it is
+  // throttled.
+  if (const int64_t ended_count = peak_count_ - carried_count; ended_count > 0) {
+    const int64_t max_count = std::min(
+        peak_count_ + scale_window(growth_factor_ * static_cast<double>(peak_count_)), nominal_count);
+    scaled_window = std::max(
+        scaled_window, std::min(scale_window(unthrottled_growth_factor * static_cast<double>(ended_count)),
+                                max_count - measured_count));
   }
   return std::max<int64_t>(std::min({scaled_window, max_window_, disk_window}) - unmeasured_count, 0);
 }

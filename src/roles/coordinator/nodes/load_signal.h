@@ -91,10 +91,13 @@ class LoadSignal {
   /// Returns how many channels the node can get before it has measured those that it has. It may double its
   /// `channel_count` while nothing waits, and fewer the busier its event loop is. At most `disk_window` are
   /// unmeasured. A node that is evidently not throttled grows much faster up to `nominal_count` channels.
+  /// So does one that returns to the count that it has carried in the last 10 s.
   int64_t count_allowed_starts(int64_t channel_count, int64_t disk_window = INT64_MAX,
                                int64_t nominal_count = 0) const;
 
  private:
+  void update_peak_count(const NodeLoad& load, int64_t measured_count);
+
   ResourceLoad cpu_;
   ResourceLoad disk_;
   ResourceLoad network_;
@@ -116,6 +119,9 @@ class LoadSignal {
   std::array<int64_t, 3> start_counts_{};
   /// At the last two reports.
   std::array<int64_t, 2> channel_counts_{};
+  /// The most channels that the node has recently carried without a shortage, and the reports since.
+  int64_t peak_count_ = 0;
+  int64_t peak_report_count_ = 0;
 };
 
 }  // namespace tracksplit
