@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <ctime>
 
 #include "client/publisher.h"
 #include "client/viewer.h"
@@ -18,14 +19,17 @@ namespace {
 struct Arguments {
   size_t node_count = 1000;
   size_t channel_count = 10'000;
+  size_t starts_per_s = 0;
   int unit_interval_ms = 500;
   size_t viewers_per_channel = 0;
   int network_delay_ms = 0;
   int step_duration_s = 8;
   uint64_t seed = 1;
   bool charges_coordinators = false;
-  std::vector<std::string> groups{"idle",        "video",   "audio", "merger",
-                                  "merger-join", "control", "zone",  "silent"};
+  bool skips_start_cpu_time = false;
+  bool prints_progress = false;
+  std::vector<std::string> groups{"idle",    "video",    "audio", "merger", "merger-join",
+                                  "control", "failover", "zone",  "silent"};
 };
 
 constexpr size_t channels_per_client_host = 100;
@@ -59,7 +63,7 @@ class ScaleRun {
         cluster_(simulation_, create_cluster_options(arguments)) {
     for (const SimulatedNode* node : cluster_.list_nodes(Role::coordinator)) {
       coordinator_hosts_.push_back(&node->host);
-      node->host.start_measuring_cpu_time();
+      if (!arguments.skips_start_cpu_time) node->host.start_measuring_cpu_time();
     }
     NetworkOptions& network = simulation_.get_network().get_options();
     network.min_delay += std::chrono::milliseconds(arguments.network_delay_ms);
@@ -74,21 +78,23 @@ class ScaleRun {
   bool run() {
     fmt::print(
         "| step | seconds | held tracks / replicas / leaders | moved tracks / replicas / leaders | fallbacks "
-        "| control messages / node / s | control bytes / node / s | heartbeats / node / s | coordinator "
-        "cores | longest gap, ms |\n"
+        "| control messages / node / s | control bytes / node / s | heartbeats / node / s | busiest "
+        "coordinator's cores | longest gap, ms |\n"
         "| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |\n");
     measure_step("start all nodes", {}, [this] { return cluster_.is_ready(); });
     change_size_ = 0;
     start_channels();
     measure_step("start all channels", {},
-                 [this] { return accepted_count_ + failed_count_ >= channels_.size(); });
+                 [this] { return accepted_count_ + failed_count_ >= arguments_.channel_count; });
+    for (const SimulatedNode* node : cluster_.list_nodes(Role::coordinator))
+      node->host.start_measuring_cpu_time();
     measure_step("settle", {});
     const uint64_t size_per_start = change_size_ / channels_.size();
     measure_events();
     fmt::print("\nchannels={} accepted={} failed={} acknowledged_units={} other_units={}\n", channels_.size(),
                accepted_count_, failed_count_, acknowledged_unit_count_, other_unit_count_);
-    fmt::print("control_bytes_per_start={}\n", size_per_start);
-    return accepted_count_ == channels_.size() && failed_count_ == 0 && other_unit_count_ == 0;
+    fmt::print("slowest_start_ms={} control_bytes_per_start={}\n", slowest_start_ / 1ms, size_per_start);
+    return accepted_count_ == arguments_.channel_count && failed_count_ == 0 && other_unit_count_ == 0;
   }
 
  private:
@@ -127,6 +133,7 @@ class ScaleRun {
       measure_failure("kill ingest", {&choose_node(Role::ingest)});
       measure_failure("kill active coordinator", {&find_active_coordinator()});
     }
+    if (is_selected("failover")) measure_failover();
     if (is_selected("zone"))
       measure_failure("kill 5% of the nodes, in one zone", choose_zone_nodes(arguments_.node_count / 20));
     if (is_selected("silent")) {
@@ -142,6 +149,7 @@ class ScaleRun {
     if (std::ranges::none_of(coordinator_hosts_,
                              [&](const auto* host) { return host == &sender || host == &receiver; }))
       return;
+    if (frame.type == RegisterNode::type) registered_hosts_.insert(&sender);
     ++traffic_.control_message_count;
     traffic_.control_size += frame_header_size + frame.body.size();
     if (frame.type != Heartbeat::type && frame.type != Echo::type && frame.type != ReportLoad::type &&
@@ -150,39 +158,47 @@ class ScaleRun {
   }
 
   void start_channels() {
-    const SourceRate rate{std::chrono::milliseconds(arguments_.unit_interval_ms), 16};
     SimulatedRuntime* host = nullptr;
     for (size_t index = 0; index < arguments_.channel_count; ++index) {
       if (index % channels_per_client_host == 0) host = &simulation_.add_host(fmt::format("client{}", index));
-      Channel& channel = channels_.emplace_back();
-      const std::string name = fmt::format("channel{}", index);
-      const auto start_sources = [this, &channel, host, rate, name](ChannelId, const std::string&) {
-        if (channel.generator) return;
-        ++accepted_count_;
-        for (size_t count = 0; count < arguments_.viewers_per_channel; ++count) start_viewer(*host, name);
-        const Duration phase = simulation_.get_random().draw_duration(0us, rate.unit_interval);
-        channel.generator.emplace(*host, PerSource<SourceRate>{rate, rate},
-                                  SourceOptions{.keyframe_interval = 2s, .send_lag = {phase, phase}},
-                                  [this, &channel](Unit unit) {
-                                    other_unit_count_ += channel.publisher->publish(std::move(unit)) ? 0 : 1;
-                                  });
-      };
-      channel.publisher.emplace(
-          *host,
-          PublisherOptions{.addresses = cluster_.list_client_addresses(Role::ingest),
-                           .channel = {.name = name, .rates = {rate, rate}}},
-          Publisher::Handlers{.on_accepted = start_sources,
-                              .on_outcome =
-                                  [this](const Unit&, UnitOutcome outcome, std::optional<RejectReason>) {
-                                    ++(outcome == UnitOutcome::acknowledged ? acknowledged_unit_count_
-                                                                            : other_unit_count_);
-                                  },
-                              .on_finished =
-                                  [this](const std::optional<Error>& error) {
-                                    if (failed_count_++ == 0)
-                                      fmt::print("a publisher failed: {}\n", error.value_or(Error{}).message);
-                                  }});
+      // Each second's starts arrive at once.
+      const size_t delay_s = arguments_.starts_per_s == 0 ? 0 : index / arguments_.starts_per_s;
+      simulation_.schedule(std::chrono::seconds(delay_s),
+                           [this, host, index] { start_channel(*host, fmt::format("channel{}", index)); });
     }
+  }
+
+  void start_channel(SimulatedRuntime& host, const std::string& name) {
+    const SourceRate rate{std::chrono::milliseconds(arguments_.unit_interval_ms), 16};
+    Channel& channel = channels_.emplace_back();
+    const auto start_sources = [this, &channel, &host, rate, name, start_time = simulation_.get_time()](
+                                   ChannelId, const std::string&) {
+      if (channel.generator) return;
+      ++accepted_count_;
+      slowest_start_ = std::max(slowest_start_, simulation_.get_time() - start_time);
+      for (size_t count = 0; count < arguments_.viewers_per_channel; ++count) start_viewer(host, name);
+      const Duration phase = simulation_.get_random().draw_duration(0us, rate.unit_interval);
+      channel.generator.emplace(host, PerSource<SourceRate>{rate, rate},
+                                SourceOptions{.keyframe_interval = 2s, .send_lag = {phase, phase}},
+                                [this, &channel](Unit unit) {
+                                  other_unit_count_ += channel.publisher->publish(std::move(unit)) ? 0 : 1;
+                                });
+    };
+    channel.publisher.emplace(
+        host,
+        PublisherOptions{.addresses = cluster_.list_client_addresses(Role::ingest),
+                         .channel = {.name = name, .rates = {rate, rate}}},
+        Publisher::Handlers{.on_accepted = start_sources,
+                            .on_outcome =
+                                [this](const Unit&, UnitOutcome outcome, std::optional<RejectReason>) {
+                                  ++(outcome == UnitOutcome::acknowledged ? acknowledged_unit_count_
+                                                                          : other_unit_count_);
+                                },
+                            .on_finished =
+                                [this](const std::optional<Error>& error) {
+                                  if (failed_count_++ == 0)
+                                    fmt::print("a publisher failed: {}\n", error.value_or(Error{}).message);
+                                }});
   }
 
   void start_viewer(SimulatedRuntime& host, const std::string& channel_name) {
@@ -251,6 +267,24 @@ class ScaleRun {
     measure_step(name, count_assignments(nodes));
   }
 
+  /// The first row ends when every node has a session with the successor.
+  void measure_failover() {
+    SimulatedNode& coordinator = find_active_coordinator();
+    SimulatedCluster::cut_power(coordinator);
+    registered_hosts_.clear();
+    measure_step("cut the power of the active coordinator", {}, [&] {
+      const Service& successor = *find_active_coordinator().process->service;
+      return dynamic_cast<const Coordinator&>(successor).is_leader() &&
+             std::ranges::all_of(cluster_.get_nodes(), [&](const SimulatedNode& node) {
+               return node.process == nullptr || !node.process->directory ||
+                      (registered_hosts_.contains(&node.host) &&
+                       node.process->directory->is_coordinator_reachable());
+             });
+    });
+    measure_step("after the failover", {});
+    cluster_.start_node(coordinator);
+  }
+
   void measure_drain(const std::string& name, SimulatedNode& node) {
     const PlacementMeter::Counts held = count_assignments({&node});
     node.process->service->start_drain(
@@ -276,13 +310,16 @@ class ScaleRun {
                     const std::function<bool()>& is_done = nullptr) {
     const Duration start_time = simulation_.get_time();
     const Duration end_time = start_time + (is_done ? 60s : std::chrono::seconds(arguments_.step_duration_s));
-    const std::chrono::nanoseconds start_cpu_time = sum_coordinator_cpu_time();
+    const std::vector<double> start_cpu_seconds = list_coordinator_cpu_seconds();
     do {
       simulation_.run_for(100ms);
+      if (arguments_.prints_progress && simulation_.get_time() % 1s < 100ms) print_progress();
     } while (simulation_.get_time() < end_time && !(is_done && is_done()));
 
     const double seconds = std::chrono::duration<double>(simulation_.get_time() - start_time).count();
     const double node_seconds = seconds * static_cast<double>(arguments_.node_count);
+    std::vector<double> cpu_seconds = list_coordinator_cpu_seconds();
+    std::ranges::transform(cpu_seconds, start_cpu_seconds, cpu_seconds.begin(), std::minus());
     const Traffic traffic = std::exchange(traffic_, {});
     const PlacementMeter::Counts moved = meter_.take_moves();
     for (const TimedViewer& timed : viewers_) record_gap(timed);
@@ -291,26 +328,35 @@ class ScaleRun {
         seconds, held.track_count, held.replica_count, held.leader_count, moved.track_count,
         moved.replica_count, moved.leader_count, moved.fallback_count,
         traffic.control_message_count / node_seconds, traffic.control_size / node_seconds,
-        traffic.heartbeat_count / node_seconds,
-        std::chrono::duration<double>(sum_coordinator_cpu_time() - start_cpu_time).count() / seconds,
+        traffic.heartbeat_count / node_seconds, std::ranges::max(cpu_seconds) / seconds,
         std::exchange(longest_gap_, {}) / 1ms);
     std::fflush(stdout);
   }
 
-  std::chrono::nanoseconds sum_coordinator_cpu_time() const {
-    std::chrono::nanoseconds total{};
-    for (const SimulatedRuntime* host : coordinator_hosts_)
-      total += host->has_cpu_costs() ? host->get_charged_cpu_time() : host->get_cpu_time();
-    return total;
+  void print_progress() const {
+    fmt::print(stderr, "time_s={} accepted={} failed={} coordinator_cpu_s={:.2f} simulator_cpu_s={}\n",
+               simulation_.get_time() / 1s, accepted_count_, failed_count_,
+               fmt::join(list_coordinator_cpu_seconds(), ","), std::clock() / CLOCKS_PER_SEC);
+  }
+
+  std::vector<double> list_coordinator_cpu_seconds() const {
+    std::vector<double> seconds;
+    for (const SimulatedRuntime* host : coordinator_hosts_) {
+      const CpuTime time = host->has_cpu_costs() ? host->get_charged_cpu_time() : host->get_cpu_time();
+      seconds.push_back(std::chrono::duration<double>(time).count());
+    }
+    return seconds;
   }
 
   const Arguments arguments_;
   Simulation simulation_;
   SimulatedCluster cluster_;
   std::vector<const SimulatedRuntime*> coordinator_hosts_;
+  std::set<const SimulatedRuntime*> registered_hosts_;
   std::deque<Channel> channels_;
   std::deque<TimedViewer> viewers_;
   Duration longest_gap_{};
+  Duration slowest_start_{};
   PlacementMeter meter_;
   Traffic traffic_;
   /// The control traffic that is not periodic.
@@ -332,6 +378,9 @@ int main(int argument_count, char** argument_values) {
   app.add_option("--nodes", arguments.node_count, "Nodes of all roles")->check(CLI::Range(30, 5000));
   app.add_option("--channels", arguments.channel_count, "Channels, of seven tracks each")
       ->check(CLI::Range(1, 50'000));
+  app.add_option("--starts-per-s", arguments.starts_per_s,
+                 "Channels that start each second; 0 is all at once");
+  app.add_flag("--progress", arguments.prints_progress, "Prints a line for each simulated second to stderr");
   app.add_option("--unit-interval-ms", arguments.unit_interval_ms, "Time between the units of a source")
       ->check(CLI::Range(20, 1000));
   app.add_option("--viewers-per-channel", arguments.viewers_per_channel, "Viewers whose gaps are measured")
@@ -343,6 +392,8 @@ int main(int argument_count, char** argument_values) {
   app.add_option("--seed", arguments.seed, "Fixes all delays and choices");
   app.add_flag("--charge-coordinators", arguments.charges_coordinators,
                "Their code takes its measured CPU time, and their sockets a modelled one; not reproducible");
+  app.add_flag("--skip-start-cpu-time", arguments.skips_start_cpu_time,
+               "Measures and charges their code only once all channels have started");
   app.add_option("--events", arguments.groups, "Groups of events; separate runs of each finish sooner")
       ->check(CLI::IsMember(std::vector(arguments.groups)));
   CLI11_PARSE(app, argument_count, argument_values);
