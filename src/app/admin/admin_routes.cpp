@@ -195,13 +195,10 @@ std::optional<AdminCall> route_cluster_request(const Route& route, const HttpReq
       cluster.list_events(query, on_result);
     };
   } else if (route.pattern == "GET /v1/nodes") {
-    call.execute = [query = parse_list_query(request.query, {"role", "zone"}), parameters = request.query](
-                       ClusterClient& cluster, const Handler& on_result) {
-      cluster.list_nodes([=](AdminResult result) {
-        if (result.outcome == AdminOutcome::ok)
-          result.body = select_nodes(std::move(result.body["nodes"]), query, parameters);
-        on_result(std::move(result));
-      });
+    ListQuery query = parse_list_query(request.query, {"role", "zone"});
+    if (!request.query.contains("limit")) query.max_count = 0;
+    call.execute = [query](ClusterClient& cluster, const Handler& on_result) {
+      cluster.list_resources(ResourceKind::node, query, on_result);
     };
   } else if (route.pattern == "POST /v1/nodes/{name}/drain") {
     const bool is_forced = request.query.contains("force") && request.query.at("force") == "true";

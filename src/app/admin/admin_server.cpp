@@ -24,13 +24,13 @@ const char* get_content_type(std::string_view file_name) {
 }
 
 HttpResponse make_response(unsigned status, const char* content_type, std::string_view content) {
-  return {
-      .status = status,
-      .content_type = content_type,
-      .headers = {{"Cache-Control", "no-store"},
-                  {"X-Content-Type-Options", "nosniff"},
-                  {"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"}},
-      .body = {Bytes::copy_from(content)}};
+  return {.status = status,
+          .content_type = content_type,
+          .headers = {{"Cache-Control", "no-store"},
+                      {"X-Content-Type-Options", "nosniff"},
+                      {"Content-Security-Policy",
+                       "default-src 'self'; img-src data: http: https:; frame-ancestors 'none'"}},
+          .body = {Bytes::copy_from(content)}};
 }
 
 HttpResponse make_json_response(unsigned status, const json& body) {

@@ -226,7 +226,7 @@ void ClusterClient::list_resources(ResourceKind kind, const ListQuery& query, co
 
 void ClusterClient::join_pages(ResourceRequest request, const std::shared_ptr<json>& items,
                                const Handler& on_result) {
-  static constexpr std::array list_keys{"shows", "channels", "pipelines", "recordings"};
+  static constexpr std::array list_keys{"shows", "channels", "pipelines", "recordings", "nodes"};
   send_request(request, [=, this](AdminResult page) mutable {
     if (page.outcome != AdminOutcome::ok) return on_result(std::move(page));
     json& page_items = page.body[list_keys.at(to_integer(request.kind))];
@@ -242,7 +242,8 @@ template <class Request>
 void ClusterClient::send_request(const Request& request, const Handler& on_result) {
   if (const auto address = connections_.find_active_address())
     return send_request_to(*address, request, on_result);
-  query_leader("", on_result, [this, request, on_result](const json& status) {
+  // An empty list of names is the cheapest selector.
+  query_leader(",", on_result, [this, request, on_result](const json& status) {
     send_request_to(status.value("leader_address", ""), request, on_result);
   });
 }

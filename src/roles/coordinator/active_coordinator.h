@@ -40,6 +40,7 @@ class ActiveCoordinator {
   bool is_serving() const { return is_serving_; }
   const ClusterState& get_state() const { return state_; }
   const ClusterMonitor& get_monitor() const { return monitor_; }
+  const ExportService& get_exports() const { return resources_.get_exports(); }
   const DirectoryView& get_committed_view() const { return publisher_.get_view(); }
 
  private:

@@ -51,7 +51,8 @@ class Coordinator::Impl {
   const std::string& get_address() const { return address_; }
   bool is_leader() const { return active_ && active_->is_serving(); }
 
-  StatusDocument get_status(const StatusRequest& request) const {
+  /// Without a `request`, it omits the lists that metrics do not need.
+  StatusDocument get_status(const std::optional<StatusRequest>& request) const {
     const std::string leader_address = is_leader() ? address_ : election_.get_live_leader_address();
     StatusDocument status{.name = options_.node.name,
                           .role = Role::coordinator,
@@ -83,7 +84,9 @@ class Coordinator::Impl {
       status.details["cluster_id"] = fmt::format("{:016x}", version.cluster_id);
       status.gauges["directory_version"] = version.number;
       status.gauges["cluster_version"] = active_->get_committed_view().get_cluster_version();
-      add_cluster_status(status, active_->get_state(), active_->get_monitor(), request.channel);
+      status.gauges.update(active_->get_exports().count_exports());
+      request ? add_cluster_status(status, active_->get_state(), active_->get_monitor(), request->channel)
+              : add_cluster_metrics(status, active_->get_state(), active_->get_monitor());
     }
     return status;
   }
@@ -233,7 +236,7 @@ Coordinator::~Coordinator() = default;
 
 void Coordinator::start_drain(std::function<void()> on_drained) { impl_->start_drain(std::move(on_drained)); }
 
-StatusDocument Coordinator::get_status() const { return impl_->get_status({}); }
+StatusDocument Coordinator::get_status() const { return impl_->get_status(std::nullopt); }
 
 const std::string& Coordinator::get_address() const { return impl_->get_address(); }
 

@@ -2,6 +2,7 @@
 
 #include "roles/coordinator/channels/stage_parameters.h"
 #include "roles/coordinator/monitoring/channel_summary.h"
+#include "roles/coordinator/monitoring/node_summary.h"
 #include "roles/coordinator/pipelines/pipeline_validation.h"
 #include "roles/coordinator/pipelines/request_expansion.h"
 #include "roles/coordinator/shows/show_config.h"
@@ -62,6 +63,8 @@ void ResourceService::handle_request(const ResourceRequest& request, const Reply
     if (request.kind == ResourceKind::show) return handle_show_request(request, on_reply);
     if (request.kind == ResourceKind::pipeline) return handle_pipeline_request(request, on_reply);
     if (request.kind == ResourceKind::recording) return on_reply(exports_.handle_request(request));
+    if (request.kind == ResourceKind::node && request.method == ResourceMethod::list)
+      return on_reply(make_document_reply(list_nodes(state_, request.query)));
     require_condition(request.kind == ResourceKind::channel && request.method == ResourceMethod::list,
                       "unknown kind={} or method={}", to_integer(request.kind), to_integer(request.method));
     on_reply(make_document_reply(list_channels(state_, monitor_.get_channels(), request.query)));

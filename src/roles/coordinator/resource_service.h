@@ -31,6 +31,7 @@ class ResourceService {
   void handle_adopted_records(const std::vector<IntentRecord>& records);
   void check_timeouts();
   ExportService& get_exports() { return exports_; }
+  const ExportService& get_exports() const { return exports_; }
 
  private:
   /// Throws std::invalid_argument.

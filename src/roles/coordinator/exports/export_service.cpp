@@ -272,6 +272,20 @@ json ExportService::describe_recording(const RecordingRecord& recording) const {
   return document;
 }
 
+json ExportService::count_exports() const {
+  size_t recording_count = 0;
+  size_t push_count = 0;
+  size_t failing_count = 0;
+  for (const auto& [key, item] : leases_.get_exports()) {
+    if (std::holds_alternative<DeleteTask>(item.lease.task)) continue;
+    ++(key.output.empty() ? recording_count : push_count);
+    failing_count += item.failure_time || item.holder == NodeId::none;
+  }
+  return {{"running_recording_count", recording_count},
+          {"running_push_count", push_count},
+          {"failing_export_count", failing_count}};
+}
+
 json ExportService::describe_exports(const std::string& name) const {
   json document{{"outputs", json::object()}};
   const ChannelEntry* channel = state_.get_view().find_channel_by_name(name);

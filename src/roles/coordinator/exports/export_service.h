@@ -24,6 +24,8 @@ class ExportService {
   AdminReply handle_request(const ResourceRequest& request);
   /// Returns the state of each export of the running broadcast of `name`.
   nlohmann::json describe_exports(const std::string& name) const;
+  /// Returns the gauges of the running recordings and pushes.
+  nlohmann::json count_exports() const;
 
  private:
   struct Reservation {

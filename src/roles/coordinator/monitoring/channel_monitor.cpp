@@ -220,8 +220,12 @@ const ChannelHealth* ChannelMonitor::find_health(const ChannelEntry& channel) co
 }
 
 std::vector<ChannelProblem> ChannelMonitor::list_problems(const ChannelEntry& channel) const {
+  return list_problems(channel, find_health(channel));
+}
+
+std::vector<ChannelProblem> ChannelMonitor::list_problems(const ChannelEntry& channel,
+                                                          const ChannelHealth* health) const {
   if (!is_live(&channel)) return {};
-  const ChannelHealth* health = find_health(channel);
   std::vector<ChannelProblem> problems =
       health == nullptr ? std::vector<ChannelProblem>() : health->get_problems();
   if (health == nullptr && assess_replicas(channel).is_under_replicated)
@@ -239,17 +243,20 @@ std::vector<ChannelProblem> ChannelMonitor::list_problems(const ChannelEntry& ch
 }
 
 std::optional<uint32_t> ChannelMonitor::get_viewer_count(const ChannelEntry& channel) const {
-  const std::optional<uint32_t> count = count_connected_viewers(channel);
-  return count ? std::optional(*count + playbacks_.estimate_hls_viewers(channel.id)) : std::nullopt;
+  return get_viewer_count(channel, find_health(channel));
 }
 
-std::optional<uint32_t> ChannelMonitor::count_connected_viewers(const ChannelEntry& channel) const {
-  if (const ChannelHealth* health = find_health(channel)) return health->get_viewer_count();
-  std::optional<uint32_t> viewer_count;
-  for (auto item = viewer_reports_.lower_bound({channel.id, NodeId::none});
-       item != viewer_reports_.end() && item->first.first == channel.id; ++item)
-    viewer_count = viewer_count.value_or(0) + item->second.viewer_count;
-  return viewer_count;
+std::optional<uint32_t> ChannelMonitor::get_viewer_count(const ChannelEntry& channel,
+                                                         const ChannelHealth* health) const {
+  std::optional<uint32_t> count;
+  if (health != nullptr) {
+    count = health->get_viewer_count();
+  } else {
+    for (auto item = viewer_reports_.lower_bound({channel.id, NodeId::none});
+         item != viewer_reports_.end() && item->first.first == channel.id; ++item)
+      count = count.value_or(0) + item->second.viewer_count;
+  }
+  return count ? std::optional(*count + playbacks_.estimate_hls_viewers(channel.id)) : std::nullopt;
 }
 
 AdminReply ChannelMonitor::locate_publisher(const std::string& name) const {
@@ -264,21 +271,38 @@ AdminReply ChannelMonitor::locate_publisher(const std::string& name) const {
 }
 
 const char* ChannelMonitor::get_condition(const ChannelEntry& channel) const {
+  return get_condition(channel, find_health(channel));
+}
+
+const char* ChannelMonitor::get_condition(const ChannelEntry& channel, const ChannelHealth* health) const {
   if (channel.is_stopped && state_.get_view().get_blocks().contains({BlockKind::channel, channel.name}))
     return "stopped";
-  const bool precedes_election = state_.get_status(channel.id).state_time == Instant();
+  const auto precedes_election = [&] { return state_.get_status(channel.id).state_time == Instant(); };
   if (channel.state == ChannelState::ended && !channel.is_stopped && channel.config &&
       compute_max_viewer_delay(*channel.config) > 0us) {
     // The time of the last input before the election is unknown.
-    if (precedes_election ? get_viewer_count(channel) > 0U : healths_.contains(channel.id))
+    if (precedes_election() ? get_viewer_count(channel) > 0U : healths_.contains(channel.id))
       return "playing_out";
   }
   if (channel.state != ChannelState::live) return channel_state_names.at(to_integer(channel.state));
-  if (const auto problems = list_problems(channel); !problems.empty())
+  if (const auto problems = list_problems(channel, health); !problems.empty())
     return get_problem_name(problems.front());
-  const ChannelHealth* health = find_health(channel);
   if (health != nullptr && health->get_output_age()) return "healthy";
-  return precedes_election ? "unknown" : "starting";
+  return precedes_election() ? "unknown" : "starting";
+}
+
+std::vector<ChannelVerdict> ChannelMonitor::list_verdicts() const {
+  std::vector<ChannelVerdict> verdicts;
+  verdicts.reserve(state_.get_view().get_channels().size());
+  auto item = healths_.begin();
+  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    while (item != healths_.end() && item->first < id) ++item;
+    const bool has_health = item != healths_.end() && item->first == id && is_live(&channel);
+    const ChannelHealth* health = has_health ? &item->second : nullptr;
+    verdicts.push_back({id, &channel, get_condition(channel, health), list_problems(channel, health),
+                        get_viewer_count(channel, health).value_or(0)});
+  }
+  return verdicts;
 }
 
 }  // namespace tracksplit

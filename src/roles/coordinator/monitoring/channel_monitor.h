@@ -7,6 +7,15 @@
 
 namespace tracksplit {
 
+/// The results of ChannelMonitor's getters for one channel.
+struct ChannelVerdict {
+  ChannelId id = ChannelId::none;
+  const ChannelEntry* channel = nullptr;
+  const char* condition = nullptr;
+  std::vector<ChannelProblem> problems;
+  uint32_t viewer_count = 0;
+};
+
 /// Keeps the one verdict on each live channel that commands, the API, the dashboard and the metrics show, and
 /// records an event when it changes. What was announced is stored with those events, so that the next active
 /// coordinator neither repeats a problem nor omits its recovery.
@@ -36,6 +45,8 @@ class ChannelMonitor {
   /// The name of its worst problem, or else "healthy", "unknown", "stopped", "playing_out" or the name of its
   /// state.
   const char* get_condition(const ChannelEntry& channel) const;
+  /// In the order of the ids. One pass costs a fraction of the getters' lookups.
+  std::vector<ChannelVerdict> list_verdicts() const;
 
  private:
   /// The problems that a channel has had since it last recovered.
@@ -52,11 +63,13 @@ class ChannelMonitor {
     Instant time;
   };
 
-  /// Returns null unless the channel is live.
   void update_problems(ChannelId id, ChannelHealth& health, Instant now);
+  /// Returns null unless the channel is live.
   ChannelHealth* find_or_add_health(const ChannelEntry* channel, Instant now);
-  /// Without those of HLS.
-  std::optional<uint32_t> count_connected_viewers(const ChannelEntry& channel) const;
+  /// In these three, `health` is the result of find_health.
+  std::vector<ChannelProblem> list_problems(const ChannelEntry& channel, const ChannelHealth* health) const;
+  std::optional<uint32_t> get_viewer_count(const ChannelEntry& channel, const ChannelHealth* health) const;
+  const char* get_condition(const ChannelEntry& channel, const ChannelHealth* health) const;
   ReplicaHealth assess_replicas(const ChannelEntry& channel) const;
   void announce_changes(const ChannelEntry& channel, const ChannelHealth& health, Instant now);
 

@@ -5,6 +5,7 @@
 
 #include "base/core/output_delay.h"
 #include "roles/coordinator/pipelines/pipeline_validation.h"
+#include "roles/coordinator/shows/show_description.h"
 
 namespace tracksplit {
 namespace {
@@ -118,17 +119,17 @@ json describe_incarnation(const ClusterState& state, const ChannelMonitor& monit
   return description;
 }
 
-void add_channel_gauges(StatusDocument& status, const ClusterState& state, const ChannelMonitor& monitor) {
+void add_channel_gauges(StatusDocument& status, const std::vector<ChannelVerdict>& verdicts) {
   std::array<size_t, channel_state_names.size()> state_counts{};
   std::array<size_t, channel_problem_names.size()> problem_counts{};
   size_t moving_count = 0;
   uint64_t viewer_count = 0;
-  for (const auto& [id, channel] : state.get_view().get_channels()) {
+  for (const ChannelVerdict& verdict : verdicts) {
+    const ChannelEntry& channel = *verdict.channel;
     ++state_counts.at(to_integer(channel.state));
     moving_count += channel.state == ChannelState::live && !channel.retiring.empty();
-    for (const ChannelProblem problem : monitor.list_problems(channel))
-      ++problem_counts.at(to_integer(problem));
-    viewer_count += monitor.get_viewer_count(channel).value_or(0);
+    for (const ChannelProblem problem : verdict.problems) ++problem_counts.at(to_integer(problem));
+    viewer_count += verdict.viewer_count;
   }
   const auto add_gauges = [&](const auto& names, const auto& counts) {
     for (size_t index = 0; index < names.size(); ++index)
@@ -141,29 +142,31 @@ void add_channel_gauges(StatusDocument& status, const ClusterState& state, const
 }
 
 /// Only for the most-watched channels, which bounds the number of time series.
-void add_audience_metrics(StatusDocument& status, const ClusterState& state, const ChannelMonitor& monitor) {
+void add_audience_metrics(StatusDocument& status, const ChannelMonitor& monitor,
+                          const std::vector<ChannelVerdict>& verdicts) {
   constexpr size_t max_channel_count = 100;
   std::multimap<uint32_t, const ChannelEntry*> channels;
-  for (const auto& [id, channel] : state.get_view().get_channels()) {
-    const uint32_t count =
-        channel.state == ChannelState::live ? monitor.get_viewer_count(channel).value_or(0) : 0;
-    if (count > (channels.size() < max_channel_count ? 0 : channels.begin()->first))
-      channels.emplace(count, &channel);
+  for (const ChannelVerdict& verdict : verdicts) {
+    if (verdict.viewer_count > (channels.size() < max_channel_count ? 0 : channels.begin()->first) &&
+        verdict.channel->state == ChannelState::live)
+      channels.emplace(verdict.viewer_count, verdict.channel);
     if (channels.size() > max_channel_count) channels.erase(channels.begin());
   }
   for (const auto& [count, channel] : channels)
     status.channel_gauges[channel->name] = describe_audience(monitor, *channel);
 }
 
-void add_name_lists(json& details, const ClusterState& state, const ChannelMonitor& monitor) {
+void add_name_lists(json& details, const ClusterState& state, const std::vector<ChannelVerdict>& verdicts) {
   json& by_condition = details["channels_by_condition"] = json::object();
   json& by_problem = details["channels_by_problem"];
   for (const char* problem : channel_problem_names) by_problem[problem] = json::array();
   const auto& channels = state.get_view().get_incarnations();
   for (const auto& [name, ids] : channels) {
-    const ChannelEntry& channel = select_current_incarnation(state, ids);
-    by_condition[monitor.get_condition(channel)].push_back(name);
-    for (const char* problem : list_problem_names(monitor, channel)) by_problem[problem].push_back(name);
+    const ChannelId id = ids.size() == 1 ? *ids.begin() : select_current_incarnation(state, ids).id;
+    const ChannelVerdict& verdict = *std::ranges::lower_bound(verdicts, id, {}, &ChannelVerdict::id);
+    by_condition[std::string_view(verdict.condition)].push_back(name);
+    for (const ChannelProblem problem : verdict.problems)
+      by_problem[get_problem_name(problem)].push_back(name);
   }
   // A stop outlasts the channel's entry.
   for (const AccessBlock& block : state.get_view().get_blocks()) {
@@ -176,18 +179,12 @@ void add_name_lists(json& details, const ClusterState& state, const ChannelMonit
 
 void add_channel_summary(StatusDocument& status, const ClusterState& state, const ChannelMonitor& monitor,
                          const std::string& selector) {
-  add_channel_gauges(status, state, monitor);
+  const std::vector<ChannelVerdict> verdicts = monitor.list_verdicts();
+  add_channel_gauges(status, verdicts);
   status.counters.update(monitor.get_playbacks().get_counters());
-  if (selector.empty()) return add_audience_metrics(status, state, monitor);
+  if (selector.empty()) return add_audience_metrics(status, monitor, verdicts);
   json& descriptions = status.details["channels"] = json::array();
-  if (selector == "!") return add_name_lists(status.details, state, monitor);
-  if (selector != "*") {
-    std::set<ChannelId> ids;
-    for (const auto name : absl::StrSplit(selector, ','))
-      std::ranges::copy(state.get_view().list_incarnations(std::string(name)), std::inserter(ids, ids.end()));
-    for (const ChannelId id : ids) descriptions.push_back(describe_incarnation(state, monitor, id));
-    return;
-  }
+  if (selector == "!") return add_name_lists(status.details, state, verdicts);
   for (const auto& [id, channel] : state.get_view().get_channels())
     descriptions.push_back(describe_incarnation(state, monitor, id));
   status.details["stopped_channels"] = status.details["revoked_ids"] = status.details["created_channels"] =
@@ -197,6 +194,23 @@ void add_channel_summary(StatusDocument& status, const ClusterState& state, cons
     if (block.kind == BlockKind::settings) status.details["created_channels"].push_back(block.name);
     if (block.kind == BlockKind::credential) status.details["revoked_ids"].push_back(block.name);
   }
+}
+
+json describe_named_channels(const ClusterState& state, const ChannelMonitor& monitor,
+                             const std::string& names, std::set<NodeId>& mergers) {
+  std::set<ChannelId> ids;
+  for (const auto name : absl::StrSplit(names, ','))
+    std::ranges::copy(state.get_view().list_incarnations(std::string(name)), std::inserter(ids, ids.end()));
+  json descriptions = json::array();
+  for (const ChannelId id : ids) {
+    const ChannelEntry& channel = *state.get_view().find_channel(id);
+    mergers.insert(channel.replicas.begin(), channel.replicas.end());
+    mergers.insert(channel.retiring.begin(), channel.retiring.end());
+    json& description = descriptions.emplace_back(describe_incarnation(state, monitor, id));
+    if (const std::string url = find_thumbnail_url(state, channel); !url.empty())
+      description["thumbnail_url"] = url;
+  }
+  return descriptions;
 }
 
 json list_channels(const ClusterState& state, const ChannelMonitor& monitor, const ListQuery& query) {

@@ -23,11 +23,12 @@ size_t get_max_avoided_count(size_t node_count) {
 
 void set_avoided(ClusterState& state, NodeEntry node, bool is_avoided) {
   node.is_avoided = is_avoided;
-  const float percentage = 100 * state.get_status(node.id).stutter.get_share();
-  state.record_event(make_node_event(is_avoided ? event_types::node_avoided : event_types::node_restored,
-                                     node,
-                                     fmt::format("is {}avoided: it stutters {:.1f}% of the time",
-                                                 is_avoided ? "" : "no longer ", percentage)));
+  const StutterHistory& stutter = state.get_status(node.id).stutter;
+  state.record_event(
+      is_avoided ? make_node_event(event_types::node_avoided, node,
+                                   fmt::format("is avoided: it has stuttered for up to {:.0f} ms per second",
+                                               1000 * stutter.compute_peak_share()))
+                 : make_node_event(event_types::node_restored, node, "is no longer avoided"));
   state.put_node(node);
 }
 

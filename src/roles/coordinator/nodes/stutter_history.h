@@ -21,6 +21,18 @@ class StutterHistory {
     share_ = std::accumulate(sorted.begin(), end, 0.0F) / static_cast<float>(sorted.size());
   }
   float get_share() const { return share_; }
+  /// The share of the worst second. A stutter that has just begun is only a small share of 30 s.
+  float compute_peak_share() const {
+    constexpr size_t window_size = 1s / load_report_interval;
+    float peak_sum = 0;
+    for (size_t first = 0; first + window_size <= shares_.size(); ++first) {
+      float sum = 0;
+      for (size_t index = first; index < first + window_size; ++index)
+        sum += shares_[(report_count_ + index) % shares_.size()];
+      peak_sum = std::max(peak_sum, sum);
+    }
+    return peak_sum / window_size;
+  }
   /// Until then, the share is a lower bound.
   bool is_complete() const { return report_count_ >= shares_.size(); }
 

@@ -107,6 +107,22 @@ json describe_show(const ClusterState& state, const std::string& name, const Sho
   return document;
 }
 
+std::string find_thumbnail_url(const ClusterState& state, const ChannelEntry& channel) {
+  if (channel.state != ChannelState::live || !channel.config ||
+      channel.config->request.format != MediaFormat::h264_aac ||
+      !channel.config->request.rates.video.is_present())
+    return "";
+  std::vector<std::string> base_urls = state.get_policy().playback_urls;
+  if (base_urls.empty()) {
+    const NodeEntry* edge =
+        channel.entry_edges.empty() ? nullptr : state.get_view().find_node(channel.entry_edges.front());
+    if (edge == nullptr || edge->state != NodeState::up || edge->base_urls.empty())
+      edge = choose_node(state, Role::edge, channel.name);
+    if (edge != nullptr) base_urls = edge->base_urls;
+  }
+  return base_urls.empty() ? "" : fmt::format("{}/live/{}/thumbnail.jpg", base_urls.back(), channel.name);
+}
+
 json list_shows(const ClusterState& state, const ListQuery& query) {
   require_condition(query.state.empty() || std::ranges::count(state_names, query.state) != 0,
                     "state={:?} is not one of {}", query.state, fmt::join(state_names, ", "));

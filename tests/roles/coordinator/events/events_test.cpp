@@ -176,13 +176,13 @@ TEST_F(EventsTest, AnEndedChannelKeepsItsViewersDuringThePlayoutDelay) {
   EXPECT_EQ(status["channels"][0]["state"], "ended");
   EXPECT_EQ(status["channels"][0]["condition"], "playing_out");
   EXPECT_EQ(status["channels"][0]["viewer_count"], 14);
-  EXPECT_EQ(status["gauges"]["cluster_viewer_count"], 14);
+  EXPECT_EQ(get_status("!")["gauges"]["cluster_viewer_count"], 14);
 
   ended_audiences_.clear();
   simulation_.run_for(8s);
   status = get_status("news");
   EXPECT_EQ(status["channels"][0]["condition"], "ended");
-  EXPECT_EQ(status["gauges"]["cluster_viewer_count"], 0);
+  EXPECT_EQ(get_status("!")["gauges"]["cluster_viewer_count"], 0);
 }
 
 TEST_F(EventsTest, AChannelThatEndsAfterALongPauseHasNothingToPlayOut) {
