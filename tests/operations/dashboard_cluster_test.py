@@ -3,8 +3,11 @@
 import signal
 import subprocess
 import unittest
+from contextlib import closing
 
+from browsers import wait_for_page
 from dashboard_driver import DashboardTestCase
+from local_cluster import LocalCluster
 from operated_cluster import PROGRAM, ClusterTestCase
 
 
@@ -113,6 +116,38 @@ class DashboardClusterTest(DashboardTestCase, ClusterTestCase):
         self.wait_for_text("#nodes", "merger-0")
         self.wait_for_text("#login-error", "expired")
         self.expect_no_data()
+
+    def test_shows_the_picture_and_the_recording_of_a_protected_channel(self) -> None:
+        credentials = self.directory / "credentials"
+        subprocess.check_output([PROGRAM, "credentials", f"--authority={self.directory}/authority",
+                                 f"--output={credentials}", "--api-keys"])
+        config = self.directory / "config.toml"
+        config.write_text("[security]\nrequire_playback_tokens = true\n")
+        self.cluster = self.enterContext(closing(
+            LocalCluster(PROGRAM, f"--config={config}", credentials_directory=credentials)))
+        publish_token, admin_token = (
+            subprocess.check_output([PROGRAM, "token", *scope, f"--credentials={credentials}"], text=True).strip()
+            for scope in (["publish", "shop"], ["admin"]))
+        url = self.run_query("show", "put", "shop", "--recording=on", "--blur=off")["ingest"]["rtmp"]
+        self.start_process(
+            "ffmpeg", "-v", "fatal", "-re", "-f", "lavfi", "-i", "testsrc=s=320x180:r=10", "-f", "lavfi",
+            "-i", "sine", "-c:v", "libx264", "-pix_fmt", "yuv420p", "-tune", "zerolatency", "-g", "10",
+            "-c:a", "aac", "-f", "flv", f"{url}?token={publish_token}")
+        self.open_dashboard(f"https://{self.cluster.get_addresses('admin')['coordinator-0']}/#channel=shop",
+                            "--ignore-certificate-errors")
+        self.sign_in(admin_token)
+        for selector in ("#detail-picture img", "#channels img"):
+            self.wait_for_text(selector, "")
+            self.query_elements(selector, "element.scrollIntoView()")
+            wait_for_page(self.browser, f"document.querySelector('{selector}').naturalWidth === 320")
+        self.wait_for_text("#recordings", "edge-")
+        self.wait_for_text(".tile", "Recordings\n1\n0 pushes\n0 failing")
+        # The recorder and the thumbnail's reader are no viewers.
+        edges = [node for node in self.run_query("node", "list")["nodes"] if node["role"] == "edge"]
+        self.assertEqual({edge["item_count"] for edge in edges}, {0})
+        self.cluster.run_command("channel", "end", "shop")
+        self.wait_for_text("#recordings .badge", "ready")
+        self.wait_for_text("#detail:not(:has(img))", "ended")
 
     def expect_no_data(self) -> None:
         self.wait_for_text("#login", "Admin token")

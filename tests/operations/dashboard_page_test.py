@@ -40,6 +40,10 @@ def make_responses() -> dict[str, Any]:
         },
         "/v1/channels": {"channels": [channel]},
         f"/v1/channels/{LONG_NAME}": channel,
+        "/v1/recordings": {"has_more": False, "recordings": [
+            {"id": "1", "channel": LONG_NAME, "state": "recording", "started_at": "2026-01-01T00:00:00Z",
+             "duration_s": 90, "size_bytes": 7e6, "gap_count": 2, "missing_s": 1.5,
+             "status": {"state": "retrying", "node": LONG_NAME, "error": "<b>the store is full"}}]},
     }
 
 
@@ -111,6 +115,37 @@ class DashboardPageTest(MockApiTestCase):
         self.wait_for_text("#nodes .badge.warning", "avoided")
         self.wait_for_text("#summary", "1 avoided")
         self.assertEqual(self.query_elements("#nodes button"), ["Drain"])
+
+    def test_congested_and_recovering_nodes_are_marked_and_can_be_filtered(self) -> None:
+        node = self.cluster["nodes"][0]
+        node |= {"state": "up", "is_drained": False, "is_connected": True}
+        self.cluster["nodes"].append(node | {"node_id": "2", "name": "z-busy", "has_busy_network": True,
+                                             "recovering_replica_count": 3, "zone": "b", "pressure": 0.6})
+        self.wait_for_text("#nodes tr:first-child", "z-busy")
+        self.assertEqual(self.query_elements("#nodes .badge.warning"), ["congested", "recovering"])
+        self.wait_for_text(".tile", "Replicas recovering\n3\n0 moving\n1 congested")
+        self.wait_for_text(".tile", "Load without a zone\n60%\nmerger")
+        self.click_element("#node-filter")
+        self.browser.call_method("Input.insertText", text="congested")
+        self.wait_for_text("#nodes tr:only-child", "z-busy")
+
+    def test_failing_recording_shows_its_error_and_its_gaps(self) -> None:
+        self.cluster["gauges"] |= {"running_recording_count": 4, "failing_export_count": 1}
+        self.wait_for_text("#recordings .bad", "<b>the store is full")
+        self.wait_for_text("#recordings .warning", "2, 1.5 s")
+        self.wait_for_text(".tile", "Recordings\n4\n0 pushes\n1 failing")
+
+    def test_plots_of_the_cluster_and_a_channel_mark_the_late_node_at_its_time(self) -> None:
+        hop = {"hop": "to_edge", "node": "edge-7", "location": "at or before the edge edge-7",
+               "max_lateness_ms": 400, "age_ms": 900_000, "duration_ms": 60_000}
+        self.cluster["delays"] |= {"points": [{"age_ms": 1_785_000, "to_edge": 40}], "late_hops": [hop]}
+        self.channel["delays"] = self.cluster["delays"]
+        for plot in ("#cluster-delays", "#channel-delays"):
+            self.wait_for_text(f"{plot} .late-hops", "edge-7")
+            self.assertEqual(self.query_elements(f"{plot} path.to_edge", "element.getBBox().x"), [0])
+            marks = self.query_elements(
+                f"{plot} .late", "[element.getBBox().x, element.getBBox().width, element.textContent]")
+            self.assertEqual(marks, [[56, 4, "Late at or before the edge edge-7"]])
 
     def test_tiles_agree_with_the_filter_and_name_the_limiting_resource(self) -> None:
         self.click_element("[data-filter=under-replicated]")

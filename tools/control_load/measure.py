@@ -15,15 +15,25 @@ import signal
 import ssl
 import statistics
 import subprocess
+import sys
 import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).parents[1] / "player_bench"))
+from browsers import Chromium, wait_for_page  # noqa: E402
+
 COORDINATORS = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
 FIRST_ADMIN_PORT = 7430
 REPLACEMENT_INTERVAL_S = 2
+# Notes when the frame after the one with the channels and the nodes begins, which is after its painting.
+DASHBOARD_PROBE = """new MutationObserver((_, observer) => {
+  if (!document.querySelector("#channels tr") || !document.querySelector("#nodes tr")) return;
+  observer.disconnect();
+  requestAnimationFrame(() => requestAnimationFrame(() => { window.loadTimeMs = performance.now(); }));
+}).observe(document, { childList: true, subtree: true });"""
 
 
 class Generator:
@@ -67,7 +77,8 @@ class Coordinators:
         subprocess.run([program, "credentials", "--authority", directory / "authority", "--output",
                         self.credentials], check=True, capture_output=True)
         token = subprocess.check_output([program, "token", "admin", "--credentials", self.credentials])
-        self.headers = {"Authorization": f"Bearer {token.decode().strip()}"}
+        self.token = token.decode().strip()
+        self.headers = {"Authorization": f"Bearer {self.token}"}
         self.processes = []
         for index in range(3):
             command = [program, "coordinator", "--name", f"coordinator-{index}",
@@ -170,7 +181,8 @@ class Measurement:
         calls = [("PUT", "/v1/shows/show-{}", {"playout_delay_ms": 2000}), ("GET", "/v1/shows/show-{}", None),
                  ("GET", "/v1/channels?limit=100&cursor=channel-{}", None),
                  ("GET", "/v1/channels/channel-{}", None), ("GET", "/v1/events", None),
-                 ("GET", "/v1/nodes?limit=100", None), ("GET", "/v1/cluster", None)]
+                 ("GET", "/v1/nodes?limit=100", None), ("GET", "/v1/nodes", None),
+                 ("GET", "/v1/cluster", None)]
         for method, path, body in calls:
             times_ms = []
             end_time = time.monotonic() + self.arguments.step_s
@@ -185,6 +197,23 @@ class Measurement:
             print_row(f"`{method} {path.format('N')}`",
                       f"median {statistics.median(times_ms):.1f} ms, "
                       f"p99 {times_ms[len(times_ms) * 99 // 100]:.1f} ms of {len(times_ms)} calls")
+
+    def time_dashboard(self, count: int) -> None:
+        port = FIRST_ADMIN_PORT + self.coordinators.list_elections()[-1]
+        sign_in = f"sessionStorage.setItem('token', {json.dumps(self.coordinators.token)});"
+        times_ms = []
+        for _ in range(count):
+            with (tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as profile,
+                  contextlib.closing(Chromium(Path(profile), "--ignore-certificate-errors")) as browser):
+                browser.call_method("Page.enable")
+                browser.call_method("Page.addScriptToEvaluateOnNewDocument", source=sign_in + DASHBOARD_PROBE)
+                time.sleep(2)
+                browser.open_page(f"https://127.0.0.1:{port}/")
+                times_ms.append(wait_for_page(browser, "window.loadTimeMs"))
+                if self.arguments.output_directory:
+                    (self.arguments.output_directory / "dashboard.png").write_bytes(browser.take_screenshot())
+        print_row("A new Chromium shows the dashboard",
+                  f"median {statistics.median(times_ms):.0f} ms, slowest of {count} {max(times_ms):.0f} ms")
 
     def time_blocks(self, count: int) -> None:
         connection = self.coordinators.connect_api()
@@ -236,6 +265,8 @@ class Measurement:
             self.replace_nodes()
         if "admin" in steps:
             self.time_admin_calls()
+        if "dashboard" in steps:
+            self.time_dashboard(5)
         if "blocks" in steps:
             self.time_blocks(10)
         for _ in range(3 if "failover" in steps else 0):
@@ -261,7 +292,7 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=4, help="of the generator")
     parser.add_argument("--step-s", type=int, default=20)
     parser.add_argument("--call-count", type=int, default=500, help="for each admin call")
-    steps = ["idle", "replace", "admin", "blocks", "failover"]
+    steps = ["idle", "replace", "admin", "dashboard", "blocks", "failover"]
     parser.add_argument("--steps", nargs="*", choices=steps, default=steps)
     parser.add_argument("--output-directory", type=Path, help="keeps the coordinators' logs and disks")
     arguments = parser.parse_args()

@@ -42,7 +42,7 @@ export function selectPage(channels, requestedIndex) {
 }
 
 /** `figures` maps the names on `page` to their entries of the channel list. */
-export function renderChannels(channels, page, figures) {
+export function renderChannels(channels, page, figures, thumbnails) {
   getElement("page").textContent = `${page.index + 1} / ${page.count}`;
   getElement("previous-page").disabled = page.index === 0;
   getElement("next-page").disabled = page.index === page.count - 1;
@@ -54,8 +54,10 @@ export function renderChannels(channels, page, figures) {
   const rows = page.channels.map(({ name, states }) => {
     const { video_kbps, audio_kbps, picture_size, viewer_count, delay_ms, publisher_address, leader } = figures.get(name) ?? {};
     const kbps = typeof video_kbps === "number" ? video_kbps + audio_kbps : null;
+    const image = thumbnails.createImage(figures.get(name));
     return createRow(name, createChannelLink(name), createText("", ...states.map((state) => createBadge(state))),
-      viewer_count, formatQuantity(delay_ms, "ms"), formatQuantity(kbps, "kbit/s"), picture_size, publisher_address, leader);
+      viewer_count, formatQuantity(delay_ms, "ms"), formatQuantity(kbps, "kbit/s"),
+      image ? createText("", image, picture_size ?? "") : picture_size, publisher_address, leader);
   });
   updateChildren(getElement("channels"), rows);
   getElement("no-channel").hidden = rows.length > 0;
@@ -87,7 +89,7 @@ function createTrackRow(track) {
 }
 
 /** `detail` has the selected `name`, and its `channel` or the `error` of the request. Null hides the section. */
-export function renderDetail(detail, cluster) {
+export function renderDetail(detail, cluster, thumbnails) {
   const section = getElement("detail");
   const isNewSelection = section.hidden || section.dataset.name !== detail?.name;
   section.hidden = !detail;
@@ -98,6 +100,7 @@ export function renderDetail(detail, cluster) {
   const actions = cluster.channels_by_condition.stopped?.includes(name) ? ["Allow"]
     : channel?.state === "live" ? ["End", "Stop"] : channel ? ["Stop"] : [];
   updateChildren(getElement("detail-actions"), actions.map((action) => createActionButton(action, name)));
+  updateChildren(getElement("detail-picture"), [thumbnails.createImage(channel)].filter(Boolean));
   const summary = actions.includes("Allow") ? "An operator has stopped the channel" : "No problem found";
   const findings = error ? [error.message] : channel.diagnosis.length > 0 ? channel.diagnosis : [summary];
   updateChildren(getElement("diagnosis"), findings.map((text) => createElement("li", {}, text)));

@@ -60,6 +60,11 @@ function createRecoveryTile(nodes, gauges) {
     createText(busyCount > 0 ? "warning" : "muted", `${formatNumber(busyCount)} congested`));
 }
 
+function createRecordingTile({ running_recording_count = 0, running_push_count = 0, failing_export_count = 0 }) {
+  return createTile("Recordings", running_recording_count, "", createText("muted", `${formatNumber(running_push_count)} pushes`),
+    createText(failing_export_count > 0 ? "bad" : "muted", `${formatNumber(failing_export_count)} failing`));
+}
+
 export function renderSummary(cluster) {
   const { coordinators, gauges, pools } = cluster;
   updateChildren(getElement("coordinators"), coordinators.map((node) =>
@@ -80,14 +85,19 @@ export function renderSummary(cluster) {
     createPoolTile("Audio pool reserved", pools.audio),
     createZoneLossTile(runningNodes),
     createRecoveryTile(runningNodes, gauges),
+    createRecordingTile(gauges),
   ]);
 }
 
+const listNodeStates = (node) => [getNodeState(node), node.has_busy_network && "congested",
+  node.is_connected && node.recovering_replica_count > 0 && "recovering"].filter(Boolean);
+
 export function renderNodes(cluster) {
-  const nodes = filterRows(cluster.nodes, "node-filter", (node) => [node.name, node.role, node.zone, getNodeState(node)]);
-  nodes.sort((first, second) => (getNodeState(first) === "up") - (getNodeState(second) === "up")
-    || compareNames(first.name, second.name));
+  const nodes = filterRows(cluster.nodes, "node-filter", (node) => [node.name, node.role, node.zone, ...listNodeStates(node)]);
+  const healthyNodes = new Set(nodes.filter((node) => listNodeStates(node).join() === "up"));
+  nodes.sort((first, second) => healthyNodes.has(first) - healthyNodes.has(second) || compareNames(first.name, second.name));
   updateChildren(getElement("nodes"), nodes.map((node) => createRow(
-    node.node_id, node.name, node.role.replace("_processor", ""), createBadge(getNodeState(node)), node.zone,
+    node.node_id, node.name, node.role.replace("_processor", ""),
+    createText("", ...listNodeStates(node).map((state) => createBadge(state))), node.zone,
     `${formatNumber(node.item_count)} ${ITEM_NAMES[node.role] ?? "tracks"}`, createMeter(node.pressure), node.state === "up" ? createActionButton("Drain", node.name) : "")));
 }

@@ -5,17 +5,24 @@ import { filterChannels, markLateChannels, renderChannels, renderDetail, selectP
 import { renderNodes, renderSummary } from "./cluster_view.js";
 import { renderDelays } from "./delay_view.js";
 import { createElement, createText, getElement, updateChildren } from "./dom.js";
+import { fetchRecordings, renderRecordings } from "./recording_view.js";
 import { callApi, getToken, hasTokenExpired, removeToken, storeToken } from "./session.js";
+import { Thumbnails } from "./thumbnails.js";
 import { Timeline } from "./timeline.js";
 import { formatAge } from "./widgets.js";
 
 const REFRESH_INTERVAL_MS = 1500;
 const MAX_CURRENT_AGE_MS = 3500;
 const AGE_UPDATE_INTERVAL_MS = 250;
+const RENDER_DELAY_MS = 100;
 const TYPING_DELAY_MS = 200;
 const ACTION_TIMEOUT_MS = 15_000;
 // The active coordinator builds the whole channel list on its event loop, so it is fetched rarely.
 const REPLICA_LIFETIME_MS = 10_000;
+const RECORDING_LIFETIME_MS = 4000;
+// A picture can make its edge receive the channel for 5 s.
+const ROW_THUMBNAIL_INTERVAL_MS = 30_000;
+const DETAIL_THUMBNAIL_INTERVAL_MS = 4000;
 
 const ACTIONS = {
   Stop: { method: "DELETE", path: "channels/NAME", effect: "Viewers are cut off at once, and publishers are refused until you allow the channel again." },
@@ -26,6 +33,7 @@ const ACTIONS = {
 
 const createEmptyData = () => ({
   cluster: null, timeline: new Timeline(), figures: new Map(), replicas: new Map(), replicaExpiryMs: 0, detail: null, error: null,
+  thumbnails: new Thumbnails(scheduleRender), recordings: null, recordingExpiryMs: 0, timelineError: null,
   // When the shown data was requested. Date.now() keeps running while the machine sleeps.
   timeMs: Date.now(),
 });
@@ -33,6 +41,7 @@ const createEmptyData = () => ({
 let data = createEmptyData();
 let pageIndex = 0;
 let refreshTimer = 0;
+let renderTimer = 0;
 // A refresh whose serial is no longer the latest must not change the page.
 let refreshSerial = 0;
 // Rows that move between the press and the release of a button would lose the click.
@@ -67,11 +76,20 @@ function renderPage() {
   const page = selectPage(channels, pageIndex);
   pageIndex = page.index;
   renderSummary(data.cluster);
-  renderChannels(channels, page, data.figures);
+  renderChannels(channels, page, data.figures, data.thumbnails);
   renderDelays(getElement("cluster-delays"), data.cluster.delays);
   renderNodes(data.cluster);
   data.timeline.render();
-  renderDetail(data.detail?.name === getSelectedName() ? data.detail : null, data.cluster);
+  renderRecordings(data.recordings?.name === getSelectedName() ? data.recordings : null, getSelectedName());
+  renderDetail(data.detail?.name === getSelectedName() ? data.detail : null, data.cluster, data.thumbnails);
+}
+
+/** Several answers that arrive together share one rendering. */
+function scheduleRender() {
+  renderTimer ||= setTimeout(() => {
+    renderTimer = 0;
+    renderPage();
+  }, RENDER_DELAY_MS);
 }
 
 /** Removes the token, and everything that was shown with it. */
@@ -102,7 +120,7 @@ async function fetchReplicas(cluster) {
 
 async function fetchData() {
   const timeMs = Date.now();
-  const [cluster] = await Promise.all([callApi("cluster"), data.timeline.fetchEvents()]);
+  const cluster = await callApi("cluster");
   markLateChannels(cluster);
   const replicaData = await fetchReplicas(cluster);
   const names = selectPage(filterChannels(cluster, replicaData.replicas), pageIndex).channels.map(({ name }) => name);
@@ -119,18 +137,42 @@ async function refreshDetail() {
   const result = await callApi(`channels/${encodeURIComponent(name)}`).then((channel) => ({ channel }), (error) => ({ error }));
   if (target.detail?.timeMs > timeMs) return;
   target.detail = { name, timeMs, ...result };
+  if (result.channel && target === data) data.thumbnails.refreshImage(result.channel, DETAIL_THUMBNAIL_INTERVAL_MS);
   renderPage();
+}
+
+async function refreshRecordings() {
+  const [target, name, timeMs] = [data, getSelectedName(), Date.now()];
+  if (target.recordings?.name === name && timeMs < target.recordingExpiryMs) return;
+  target.recordingExpiryMs = timeMs + RECORDING_LIFETIME_MS;
+  const list = await fetchRecordings(name).catch((error) => ({ error }));
+  if (target.recordings?.timeMs > timeMs) return;
+  target.recordings = { name, timeMs, ...list };
+  scheduleRender();
+}
+
+/** The first view does not wait for the events, of which a burst of starts leaves thousands. A failure shows as staleness. */
+function refreshTimeline() {
+  const target = data;
+  target.timeline.fetchEvents(scheduleRender).then(() => null, (error) => error).then((error) => {
+    target.timelineError = error;
+    scheduleRender();
+  });
 }
 
 async function refreshData() {
   if (isSignedOut()) return;
   const serial = ++refreshSerial;
   refreshDetail();
+  refreshRecordings();
+  refreshTimeline();
   const update = await fetchData().catch((error) => ({ error }));
   if (serial !== refreshSerial) return;
   if (update.error?.status === 401) return signOut(getToken() ? `Signed out: ${update.error.message}.` : "");
   if (!document.hidden) scheduleRefresh(REFRESH_INTERVAL_MS);
-  Object.assign(data, update);
+  Object.assign(data, { ...update, error: update.error ?? data.timelineError });
+  data.thumbnails.retainImages([...data.figures.values(), data.detail?.channel]);
+  for (const channel of data.figures.values()) data.thumbnails.refreshImage(channel, ROW_THUMBNAIL_INTERVAL_MS);
   renderPage();
 }
 
@@ -204,6 +246,10 @@ for (const type of ["pointerup", "pointercancel", "contextmenu", "blur"]) window
 getElement("previous-page").addEventListener("click", () => showPage(pageIndex - 1));
 getElement("next-page").addEventListener("click", () => showPage(pageIndex + 1));
 getElement("channel-filter").addEventListener("input", () => showPage(0));
+getElement("recording-state").addEventListener("change", () => {
+  data.recordingExpiryMs = 0;
+  refreshRecordings();
+});
 getElement("node-filter").addEventListener("input", renderPage);
 getElement("cancel").addEventListener("click", () => getElement("confirmation").close());
 getElement("confirmation").addEventListener("cancel", (event) => {

@@ -19,8 +19,8 @@ function createShape(tag, attributes, ...children) {
   return shape;
 }
 
-/** One unit is a column wide and a millisecond high. Each segment is one path, so the plot has six elements. */
-function createPlot({ points, interval_ms }, maxMs) {
+/** One unit is a column wide and a millisecond high. Each segment is one path, and each late hop a mark at the top. */
+function createPlot({ points, interval_ms, late_hops }, maxMs) {
   const columnCount = PLOT_DURATION_MS / interval_ms;
   const tops = points.map(() => maxMs);
   const paths = SEGMENTS.map((segment) => createShape("path", {
@@ -31,10 +31,15 @@ function createPlot({ points, interval_ms }, maxMs) {
       return `M${columnCount - 1 - point.age_ms / interval_ms} ${tops[index].toFixed(1)}h.9v${height}h-.9z`;
     }).join(""),
   }, createShape("title", {}, SEGMENT_LABELS[segment])));
+  const marks = late_hops.map(({ age_ms, duration_ms, location }) => {
+    const width = Math.max(duration_ms / interval_ms, 0.9);
+    return createShape("rect", { class: "late", x: columnCount - age_ms / interval_ms - width, width, height: maxMs / 20 },
+      createShape("title", {}, `Late ${location}`));
+  });
   return createShape("svg", {
     viewBox: `0 0 ${columnCount} ${maxMs}`, preserveAspectRatio: "none", role: "img",
     "aria-label": "The mean delay of each hop over the last 30 minutes",
-  }, ...paths);
+  }, ...paths, ...marks);
 }
 
 function createLegend(points) {

@@ -29,12 +29,13 @@ export function hasTokenExpired() {
 }
 
 /** Throws an Error, which has the HTTP `status` if the server answered. */
-export async function callApi(path, { method = "GET", timeoutMs = 5000 } = {}) {
+export async function callApi(path, { method = "GET", body: request, timeoutMs = 5000 } = {}) {
   const token = getToken();
   let response, body;
   try {
     response = await fetch(`v1/${path}`, {
       method,
+      body: JSON.stringify(request),
       headers: token ? { Authorization: `Bearer ${token}` } : {},
       signal: AbortSignal.timeout(timeoutMs),
     });

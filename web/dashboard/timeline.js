@@ -53,9 +53,9 @@ export class Timeline {
   #expandedIds = new Set();
   #pendingFetch = null;
 
-  /** Fetches the new events, and as many older ones as the rows need. */
-  fetchEvents() {
-    this.#pendingFetch ??= this.#fetchNewEvents().then(() => this.#fetchOlderEvents())
+  /** Fetches the new events, calls `onNewEvents`, and fetches as many older ones as the rows need. */
+  fetchEvents(onNewEvents) {
+    this.#pendingFetch ??= this.#fetchNewEvents().then(onNewEvents).then(() => this.#fetchOlderEvents())
       .finally(() => { this.#pendingFetch = null; });
     return this.#pendingFetch;
   }

@@ -9,12 +9,13 @@ export const CONDITION_CLASSES = {
   fallback: "bad", lagging: "warning", late: "warning", under_replicated: "warning", unknown: "muted", starting: "muted",
   healthy: "good", playing_out: "good", stopping: "muted", stopped: "muted", ended: "muted",
 };
-const NODE_CLASSES = {
+const OTHER_CLASSES = {
+  recording: "good", ready: "muted", failed: "bad",
   up: "good", active: "good", standby: "muted", drained: "muted", down: "bad", lost: "bad", unreachable: "bad",
 };
 
 export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
-export const getStateClass = (state) => CONDITION_CLASSES[state] ?? NODE_CLASSES[state] ?? "warning";
+export const getStateClass = (state) => CONDITION_CLASSES[state] ?? OTHER_CLASSES[state] ?? "warning";
 export const formatState = (state) => state === "under_replicated" ? "under-replicated" : state.replaceAll("_", " ");
 export const getChannelUrl = (name) => `#${new URLSearchParams({ channel: name })}`;
 
