@@ -41,7 +41,9 @@ void MemoryStore::commit(StoreTransaction transaction, LeaderHandler on_done) {
         size_t size = 0;
         for (const StoreWrite& write : transaction.writes) size += write.value.size();
         if (size > state_.max_transaction_size) return std::nullopt;
-        if (state_.leader.revision != transaction.expected_revision) return state_.leader;
+        const bool is_renewed =
+            !transaction.expected_value.empty() && transaction.expected_value == state_.leader.value;
+        if (state_.leader.revision != transaction.expected_revision && !is_renewed) return state_.leader;
         for (const StoreWrite& write : transaction.writes) {
           if (write.value.empty()) {
             state_.entries.erase(write.key);

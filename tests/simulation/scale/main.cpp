@@ -35,6 +35,8 @@ struct Arguments {
 constexpr size_t channels_per_client_host = 100;
 /// The coordinator moves replicas to a new merger only once the set of mergers has been stable.
 constexpr Duration replica_rebalance_delay = 12s;
+constexpr Duration leader_renewal_delay = 300ms;
+constexpr Duration max_leader_renewal_time = 2s;
 
 SimulatedClusterOptions create_cluster_options(const Arguments& arguments) {
   const size_t node_count = arguments.node_count;
@@ -313,6 +315,7 @@ class ScaleRun {
     const std::vector<double> start_cpu_seconds = list_coordinator_cpu_seconds();
     do {
       simulation_.run_for(100ms);
+      renew_leader_record();
       if (arguments_.prints_progress && simulation_.get_time() % 1s < 100ms) print_progress();
     } while (simulation_.get_time() < end_time && !(is_done && is_done()));
 
@@ -331,6 +334,19 @@ class ScaleRun {
         traffic.heartbeat_count / node_seconds, std::ranges::max(cpu_seconds) / seconds,
         std::exchange(longest_gap_, {}) / 1ms);
     std::fflush(stdout);
+  }
+
+  /// Does what the thread of EtcdStore does while the holder's event loop is late.
+  void renew_leader_record() {
+    LeaderRecord& record = cluster_.get_metadata().leader;
+    if (std::exchange(leader_value_, record.value) != record.value) commit_time_ = simulation_.get_time();
+    const Duration age = simulation_.get_time() - commit_time_;
+    const auto is_holder = [&](const SimulatedNode* node) {
+      return record.value.starts_with(node->get_peer_address() + ' ');
+    };
+    if (age >= leader_renewal_delay && age < max_leader_renewal_time &&
+        std::ranges::any_of(list_running_nodes(Role::coordinator), is_holder))
+      ++record.revision;
   }
 
   void print_progress() const {
@@ -355,6 +371,8 @@ class ScaleRun {
   std::set<const SimulatedRuntime*> registered_hosts_;
   std::deque<Channel> channels_;
   std::deque<TimedViewer> viewers_;
+  std::string leader_value_;
+  Duration commit_time_{};
   Duration longest_gap_{};
   Duration slowest_start_{};
   PlacementMeter meter_;

@@ -44,6 +44,8 @@ std::vector<StoreWrite> encode_store_writes(const DirectoryUpdate& update) {
 
 DirectoryUpdate decode_store_entries(const std::vector<StoreWrite>& entries) {
   DirectoryUpdate snapshot{.is_snapshot = true};
+  snapshot.channels.reserve(std::ranges::count_if(
+      entries, [](const StoreWrite& entry) { return entry.key.starts_with(channel_prefix); }));
   for (const StoreWrite& entry : entries) {
     if (entry.key == cluster_key) {
       const auto record = decode_value<ClusterRecord>(entry);
