@@ -32,3 +32,10 @@ Mergers that the coordinator knows to be down are not asked, so they cost no tim
 An incident has one event for each channel, so 110 channels pushed their cause out of the 200 rows within 10 s. Summing them up in the
 coordinator was rejected, because webhooks need each channel's event. The page groups them instead, fetches only new events, and reads
 back 1,000 at a time until it has enough rows.
+
+## Loading within a second
+
+With 2,000 channels and 600 nodes, a new Chromium needed 1.16 to 1.32 s on a busy machine, against a mock of the API. The guess was the requests, since the first view waited for thousands of events; taking those off its path left 0.99 to 1.29 s.
+The rest was layout and painting. With at most 100 rows of nodes, and a mixed colour instead of an opacity for each cell of the overview, it took 0.47 to 0.61 s. Those two were not measured apart.
+
+The browser loads thumbnails from the edges, with a playback token from the API. A proxy in the coordinator would spare it the edges' certificates, but would let every reader of the status watch every channel.

@@ -18,3 +18,10 @@ Clocks are aligned by the fastest of a node's last four reports. A long window w
 - The samples used the loop's clock and the status the coordinator's observed time, which omits pauses. Every late hop was "last seen -14,165 s ago" and the plot was empty, while the test passed, since it only read the hops' names. A screenshot showed it.
 
 The history is not stored, so a coordinator failover clears it. Its memory is about 7 kB a channel for the plot, by calculation.
+
+## The wrong processor
+
+A tester paused a video processor, and the tables named an audio processor. The leader looked for the blocking processor once per run of late frames, so that a failover would not pass the blame to the successor. Slightly late audio had opened that run.
+Looking at every unit would blame the successor again. The leader now splits the current lateness among the tracks that have blocked the output while it grew, and names the processor that the longest one had when its wait began.
+
+The event for an avoided node gave its share of the last 30 s, which is just over the threshold of 0.5% whenever it fires. It now gives the worst second.

@@ -30,3 +30,11 @@ could put one on air without its delay.
 ## Checks
 
 The simulator's profile `restores` rolls the store back or erases it, among all other faults. After those fixes, 2 of seeds 1,001 to 4,000 failed, both at a viewer's splice after a cut; they were not traced. Its workloads have no shows or stops; `restore_test.cpp` and `show_restore_test.cpp` cover those.
+
+## Limits that stay
+
+| Limit | Why no merge removes it |
+| --- | --- |
+| A backup from before the upgrade brings back the stops that were lifted before the upgrade | Those formats have neither tombstones nor times. A stop that only the backup has was either lifted, or made after a rollback to the old release. Dropping those below the upgrade's directory version was considered, but a rollback repeats versions, so it could lift a valid stop. The safe error is to keep it |
+| A stolen merger key can supply copies to coordinators without `admin.key`, with a new one, or with empty disks | They have nothing to check a signature against, or do not know which key was in use. Refusing what they cannot verify would lose all shows in a rebuild with new keys, which is the answer to a break-in |
+| Ingests and edges wait for `lost_timeout_s` if no reachable merger has the latest change | The change exists only on unreachable disks. Serving at once would accept a revoked token, and waiting forever would make one lost merger an outage |

@@ -55,3 +55,14 @@ without placement's tie-break, and so lacked the peers of the leader that placem
 
 **An older fault showed** once starts came a little earlier: `StallOfAllDisksSuspendsNothing` failed at 1.4 and at 1.8 s. In the traced run, two mergers had reported the stall and the third not yet, so leaderships moved to it,
 just as the disks resumed. A merger whose disk is nearly as slow now gets none.
+
+## Right after 1,000 ends
+
+`start_burst_after_ends` ends 1,000 channels, and starts 1,000 others 0.5 s later. In the simulator, the slowest start took 11.6 s, and the backlog of the waiting publishers caused a gap of 650 ms and needless takeovers.
+An ingest that has just carried 525 channels has had long iterations, so it counted as throttled, and grew from 25 channels by half of its usual step.
+
+A node now remembers the most channels that it has carried in the last 10 s without a shortage, and may return to that count in the fast steps. The second burst then took 1.3 s, with a gap of 243 ms.
+
+**Wrong at first.** The first version compared that peak with the measured count, which dips while an ingest's count lags its starts. Ordinary growth then looked like ended channels. A placement test noticed the other order of starts.
+
+An empty cluster still starts with 24 channels and doubles them about once a second, because a pool's window does not grow with its processors. So 1,000 starts take 4 to 5 s there, at any size.

@@ -85,6 +85,12 @@ add_test(NAME simulation.ingest_capacity_loss
          COMMAND simulate --scenario ${PROJECT_SOURCE_DIR}/scenarios/ingest_capacity_loss.toml --scale 4 --seed-count 2 --jobs 1)
 set_tests_properties(simulation.ingest_capacity_loss PROPERTIES LABELS fault_scenario TIMEOUT 900)
 
+# It takes 6 minutes and 7 GB, so its name leaves it to `.ci/run full`. Its first burst is that of start_burst.
+add_test(NAME scenario.simulated_start_burst_after_ends
+         COMMAND simulate --scenario ${PROJECT_SOURCE_DIR}/scenarios/start_burst_after_ends.toml --seed-count 1)
+set_tests_properties(scenario.simulated_start_burst_after_ends PROPERTIES LABELS "fault_scenario;extended" PROCESSORS 1
+                                                                          TIMEOUT 1800)
+
 # COST starts the longest first.
 set_tests_properties(simulation.merger_churn simulation.merger_replacement simulation.stale_worker
                      PROPERTIES COST 100)

@@ -126,7 +126,8 @@ class DashboardClusterTest(DashboardTestCase, ClusterTestCase):
         self.cluster = self.enterContext(closing(
             LocalCluster(PROGRAM, f"--config={config}", credentials_directory=credentials)))
         publish_token, admin_token = (
-            subprocess.check_output([PROGRAM, "token", *scope, f"--credentials={credentials}"], text=True).strip()
+            subprocess.check_output([PROGRAM, "token", *scope, f"--credentials={credentials}"],
+                                    text=True).strip()
             for scope in (["publish", "shop"], ["admin"]))
         url = self.run_query("show", "put", "shop", "--recording=on", "--blur=off")["ingest"]["rtmp"]
         self.start_process(

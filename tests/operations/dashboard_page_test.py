@@ -129,6 +129,17 @@ class DashboardPageTest(MockApiTestCase):
         self.browser.call_method("Input.insertText", text="congested")
         self.wait_for_text("#nodes tr:only-child", "z-busy")
 
+    def test_large_cluster_lists_its_failed_node_first_and_finds_any_other(self) -> None:
+        [failed_node] = self.cluster["nodes"]
+        running_node = failed_node | {"state": "up", "is_drained": False}
+        self.cluster["nodes"] = [running_node | {"node_id": f"up-{index}", "name": f"edge-{index}"}
+                                 for index in range(599)] + [failed_node]
+        self.wait_for_text("#node-note", "500 more")
+        self.assertEqual(self.query_elements("#nodes td:first-child")[:2], [LONG_NAME, "edge-0"])
+        self.click_element("#node-filter")
+        self.browser.call_method("Input.insertText", text="edge-598")
+        self.wait_for_text("#nodes tr:only-child", "edge-598")
+
     def test_failing_recording_shows_its_error_and_its_gaps(self) -> None:
         self.cluster["gauges"] |= {"running_recording_count": 4, "failing_export_count": 1}
         self.wait_for_text("#recordings .bad", "<b>the store is full")

@@ -3,6 +3,8 @@
 import { createElement, createRow, createText, formatNumber, getElement, updateChildren } from "./dom.js";
 import { compareNames, createActionButton, createBadge, createMeter, filterRows, formatState } from "./widgets.js";
 
+// Laying out 600 rows would take most of the page's load time.
+const MAX_NODE_ROW_COUNT = 100;
 const ITEM_NAMES = { ingest: "publishers", merger: "channels", edge: "viewers" };
 
 function getNodeState(node) {
@@ -96,7 +98,9 @@ export function renderNodes(cluster) {
   const nodes = filterRows(cluster.nodes, "node-filter", (node) => [node.name, node.role, node.zone, ...listNodeStates(node)]);
   const healthyNodes = new Set(nodes.filter((node) => listNodeStates(node).join() === "up"));
   nodes.sort((first, second) => healthyNodes.has(first) - healthyNodes.has(second) || compareNames(first.name, second.name));
-  updateChildren(getElement("nodes"), nodes.map((node) => createRow(
+  getElement("node-note").textContent = nodes.length > MAX_NODE_ROW_COUNT
+    ? `${formatNumber(nodes.length - MAX_NODE_ROW_COUNT)} more; use the filter to find them.` : "";
+  updateChildren(getElement("nodes"), nodes.slice(0, MAX_NODE_ROW_COUNT).map((node) => createRow(
     node.node_id, node.name, node.role.replace("_processor", ""),
     createText("", ...listNodeStates(node).map((state) => createBadge(state))), node.zone,
     `${formatNumber(node.item_count)} ${ITEM_NAMES[node.role] ?? "tracks"}`, createMeter(node.pressure), node.state === "up" ? createActionButton("Drain", node.name) : "")));
