@@ -62,6 +62,21 @@ In `simulate_scale --channels 500`, with the real roles, a start costs 24.9 kB o
 ## What remains
 
 - A failover at 20,000 channels costs the new coordinator about 1.2 s of CPU time after the timeout of 0.8 s: 0.3 s to decode and index the entries, and the rest for 2,000 registrations with 130,000 watches and 20,000 reports. A standby that kept the decoded state would save the first part.
-- A status request formats all nodes and counts the conditions of all channels. At full size that takes 0.1 s of the coordinator's loop, so the node list, the cluster and a channel's inspection miss 50 ms there.
-- `simulate_scale --charge-coordinators` at 2,000 nodes registered them in 1.4 s. Its 20,000 starts had not ended after nine minutes of real time, so the real roles are unmeasured at that size.
 - On 600 nodes, 6,000 starts at once are all admitted, at about 500 a second.
+
+## Later: status requests, and the real roles at full size
+
+Every status request formatted all nodes and looked each channel up ten times. Now a channel's status has only its mergers and the ingests, a page of nodes formats only that page, metrics format no node, and one ordered pass judges all channels.
+At 600 nodes and 2,000 channels, in one run each at a load average of 113, the medians fell from 44 to 23 ms for a channel, and from 32 to 9 ms for a page of nodes. `GET /v1/cluster` only fell from 40 to 38 ms: most of its time is writing, parsing and again
+writing 270 kB of JSON. At full size it still takes 0.12 s on a busy machine. Caching it would have helped the benchmark's sequential calls, but not a dashboard that asks every 1.5 s.
+
+`simulate_scale` reaches 20,000 channels on 2,000 nodes if the coordinator's code is charged only after the starts; charged, it admitted 400 a second, at half a minute of real time each. On a busy machine:
+
+| | Result |
+| --- | --- |
+| Active coordinator without changes, two runs | 0.50 and 0.52 cores |
+| Failover until every node has a session | **4.4 s**, against 1.7 s with real coordinators on an idle machine. Loading the entries was charged about 1 s, and the registrations 2 s |
+| The same without a model of the store's renewal thread | 5.2 s, because the standbys deposed each other while they loaded |
+| Control bytes per start, 1,000 channels | 24,988 at 100 nodes, and 27,187 at 2,000; 26,358 with 20,000 channels |
+
+A third of the registrations' time is two passes over all nodes for each: the search for its name, and a processor's list of lost mergers. Indexes for those, and a standby that keeps decoded entries, are the next steps.
