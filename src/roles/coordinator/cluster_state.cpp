@@ -407,6 +407,7 @@ void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
     if (merger == channel.replicas.front()) {
       usage.leader_count += sign;
       usage.leader_weight += sign * demand.weight;
+      if (channel.replicas.size() > 1) add_count(usage.successor_counts, channel.replicas[1], sign);
     } else if (merger == channel.replicas[1]) {
       usage.follower_weight += sign * demand.weight;
     }

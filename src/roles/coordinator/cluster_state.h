@@ -43,6 +43,8 @@ struct MergerUsage {
   int64_t follower_weight = 0;
   /// The number of channels that it shares with each other merger.
   std::map<NodeId, int64_t> replica_peers;
+  /// Of the channels that it leads, how many have each first follower.
+  std::map<NodeId, int64_t> successor_counts;
 
   /// What counts against NodeEntry::max_kbps. Slow disks are often slow together, so for them standbys count
   /// in full.

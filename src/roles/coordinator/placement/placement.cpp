@@ -84,6 +84,17 @@ bool is_in_leader_group(const ClusterState& state, const Candidate& candidate,
   return get_group(*leader) == get_group(*candidate.node);
 }
 
+/// The leaderships that `merger` would inherit at the failure of `leader`. In a cluster that is smaller than
+/// one closed group, there is little choice, and the even use of the disks matters more.
+int64_t count_successions(const ClusterState& state, NodeId leader, NodeId merger) {
+  size_t merger_count = 0;
+  for (const auto& [zone, ring] : state.get_layout().get_rings(Role::merger)) merger_count += ring.size();
+  if (merger_count < 2 * replication_factor) return 0;
+  const std::map<NodeId, int64_t>& counts = state.get_status(leader).usage.successor_counts;
+  const auto found = counts.find(merger);
+  return found == counts.end() ? 0 : found->second;
+}
+
 /// Chooses the candidate that joins `members`: by links, machine, overload and zone, then pacing,
 /// then balance within a slack, then locality.
 const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>& candidates,
@@ -107,9 +118,13 @@ const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>
   const int64_t max_weight =
       min_weight + min_weight * balance_slack_percent / 100 + weight * balance_slack_channel_count;
   keep_minimal(candidates, [&](const Candidate& candidate) {
+    // The first one is the likely successor.
+    const int64_t succession_count =
+        members.size() == 1 ? count_successions(state, members.front(), candidate.node->id) : 0;
     return std::tuple(candidate.usage->demand.weight > max_weight,
                       !is_in_leader_group(state, candidate, members),
-                      compute_peer_set_cost(state, candidate, members), candidate.usage->demand.weight);
+                      compute_peer_set_cost(state, candidate, members),
+                      candidate.usage->demand.weight + succession_count * weight);
   });
   return candidates.front();
 }
@@ -132,13 +147,15 @@ NodeId choose_leader(const ClusterState& state, const std::vector<Candidate>& ca
 }
 
 /// The first follower gets the payloads, and is the likely successor. Of two that are equally fit, it is the
-/// one that has fewer such channels.
-void order_followers(const ClusterState& state, std::vector<NodeId>& replicas) {
+/// one that has fewer such channels. Those of the same leader count twice, because it would inherit them
+/// together.
+void order_followers(const ClusterState& state, std::vector<NodeId>& replicas, int64_t weight) {
   const std::string& leader_zone = state.get_view().find_node(replicas.front())->zone;
   std::ranges::stable_sort(replicas.begin() + 1, replicas.end(), {}, [&](NodeId merger) {
     const NodeEntry& node = *state.get_view().find_node(merger);
     return std::tuple(node.zone == leader_zone, !is_untroubled(state, node),
-                      state.get_status(merger).usage.follower_weight);
+                      state.get_status(merger).usage.follower_weight +
+                          count_successions(state, replicas.front(), merger) * weight);
   });
 }
 
@@ -260,7 +277,7 @@ std::variant<std::vector<NodeId>, Error> choose_replicas_among(const ClusterStat
     if (replicas.size() >= min_replica_count && has_broken_link(state, member, replicas)) break;
     replicas.push_back(member);
   }
-  order_followers(state, replicas);
+  order_followers(state, replicas, demand.weight);
   return replicas;
 }
 

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gmock/gmock.h>
 
 #include "roles/coordinator/control_plane_fixture.h"
 #include "roles/coordinator/placement/replica_mover.h"
@@ -69,6 +70,15 @@ TEST_F(PlacementTest, LargeClusterIsBalancedAndLocal) {
   }
   simulation_.run_for(30s);
   EXPECT_EQ(get_counter("replica_move_count") + get_counter("leader_move_count"), 0);
+}
+
+TEST_F(PlacementTest, LeadershipsOfAFailedZoneSpreadEvenly) {
+  start_with_channels(12, 120, StartRetry::enabled);
+  std::map<std::pair<std::string, NodeId>, int> inherited_counts;
+  for (const auto& [id, channel] : get_view().get_channels())
+    ++inherited_counts[{get_node(channel.replicas[0]).entry.zone, channel.replicas[1]}];
+  // Eight mergers share the 40 channels of each zone.
+  EXPECT_THAT(inherited_counts, testing::Each(testing::Pair(testing::_, testing::Le(6))));
 }
 
 TEST_F(PlacementTest, BriefDiskStallMovesLeadershipsButOnlyALongOneReplicas) {
