@@ -17,7 +17,7 @@ const ZoneLayout& IngestContext::get_layout() {
 
 std::string IngestContext::choose_failover_ingest(ChannelId channel) {
   const ChannelEntry* entry = directory.find_channel(channel);
-  if (entry == nullptr || entry->entry_edges.empty()) return choose_other_ingest();
+  if (entry == nullptr || entry->entry_edges.empty()) return choose_other_ingest(options.node.zone);
   for (const NodeId id : entry->replicas) {
     const NodeEntry* merger = directory.find_node(id);
     if (merger == nullptr || merger->zone == options.node.zone) continue;
@@ -25,10 +25,10 @@ std::string IngestContext::choose_failover_ingest(ChannelId channel) {
             directory.find_node(get_layout().choose_neighbor(*merger, Role::ingest, channel)))
       return ingest->client_address;
   }
-  return choose_other_ingest();
+  return choose_other_ingest(options.node.zone);
 }
 
-std::string IngestContext::choose_other_ingest() {
+std::string IngestContext::choose_other_ingest(std::optional<std::string_view> suspect_zone) {
   std::vector<const NodeEntry*> candidates;
   for (const auto& [id, node] : directory.get_nodes()) {
     if (node.role == Role::ingest && node.state == NodeState::up && !node.is_avoided &&
@@ -36,6 +36,8 @@ std::string IngestContext::choose_other_ingest() {
       candidates.push_back(&node);
     }
   }
+  const auto is_suspect = [&](const NodeEntry* node) { return node->zone == suspect_zone; };
+  if (!std::ranges::all_of(candidates, is_suspect)) std::erase_if(candidates, is_suspect);
   return candidates.empty() ? "" : candidates[runtime.generate_random() % candidates.size()]->client_address;
 }
 

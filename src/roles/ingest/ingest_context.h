@@ -58,7 +58,8 @@ struct IngestContext {
   /// hedges then stays with its ingest and resends nothing. One that has lost its ingest asks again at once.
   bool should_refuse_resumption(ChannelId channel);
   /// Returns the client address of a random other ingest that is up, or an empty string.
-  std::string choose_other_ingest();
+  /// It is in `suspect_zone` only if all are.
+  std::string choose_other_ingest(std::optional<std::string_view> suspect_zone = std::nullopt);
   /// For a publisher whose leader this ingest cannot reach. The whole zone may be cut off, so it prefers an
   /// ingest next to the channel's first replica in another zone.
   std::string choose_failover_ingest(ChannelId channel);

@@ -79,7 +79,8 @@ void PublisherConnection::handle_message(PublishRequest&& request) {
   name_watch_ = context_.directory.watch_name(name, lifetime_.guard_callback([this, verdict] {
     if (is_closed()) return;
     if (context_.directory.is_name_known(request_.channel.name)) return authorize_request(verdict);
-    redirect_publisher("this ingest has not received the channel's entry from a coordinator or a merger");
+    redirect_publisher("this ingest has not received the channel's entry from a coordinator or a merger",
+                       context_.choose_other_ingest(context_.options.node.zone));
   }));
   if (context_.directory.is_name_known(name)) authorize_request(verdict);
 }
@@ -434,7 +435,8 @@ void PublisherConnection::check_leader() {
       advise_switch(context_.choose_failover_ingest(attachment_->get_channel()));
       return;
     case OutageMonitor::Verdict::redirect_publisher:
-      return redirect_publisher("this ingest cannot reach the channel's leader");
+      return redirect_publisher("this ingest cannot reach the channel's leader",
+                                context_.choose_other_ingest(context_.options.node.zone));
     case OutageMonitor::Verdict::end_channel:
       return handle_channel_end({.code = ErrorCode::channel_ended, .message = "the stream has ended"});
   }

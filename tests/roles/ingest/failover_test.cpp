@@ -179,6 +179,19 @@ TEST_F(IngestFailoverTest, IsolatedIngestRedirects) {
   expect_complete_stream(120ms);
 }
 
+TEST_F(IngestFailoverTest, IsolatedIngestRedirectsOutOfItsZone) {
+  // The zone has many further ingests, which would be cut off too.
+  const NodeEntry self = state.nodes.at(directories[0].get_self_id());
+  for (uint64_t count = 0; count < 50; ++count) {
+    NodeEntry& entry = state.nodes[NodeId{1000 + count}] = self;
+    entry.id = NodeId{1000 + count};
+  }
+  state.nodes.at(directories[1].get_self_id()).zone = "other";
+  start_publisher({addresses[0]});
+  for (const auto* merger : merger_hosts) simulation.get_network().partition(*ingest_hosts[0], *merger);
+  expect_complete_stream(120ms);
+}
+
 TEST_F(IngestFailoverTest, IngestThatCannotSendRedirects) {
   start_publisher({addresses[0]});
   for (const auto* merger : merger_hosts) simulation.get_network().block(*ingest_hosts[0], *merger);
