@@ -227,11 +227,13 @@ class Edge::Impl {
     const Feed* feed = feeds_.find_live_feed(channel.id);
     const NodeEntry* target = feed == nullptr ? nullptr : topology_.find_ranked_edge(channel.name, 0);
     if (target == nullptr) relocated_channels_.erase(channel.id);
-    // The viewers of a relayed feed are the overflow of the entry edge.
-    if (target == nullptr || relocated_channels_.contains(channel.id) || feeds_.is_relayed(channel.id) ||
-        load_.get_audience(channel.name).viewer_count > max_relocated_viewer_count)
+    // The entry edge passes its overflow on to relayed feeds in groups, and would do so again.
+    const uint32_t max_count =
+        feeds_.is_relayed(channel.id) ? min_overflow_group_size - 1 : max_relocated_viewer_count;
+    if (target == nullptr || relocated_channels_.contains(channel.id) ||
+        load_.get_audience(channel.name).viewer_count > max_count)
       return nullptr;
-    return feed->count_viewers() > max_relocated_viewer_count ? nullptr : target;
+    return feed->count_viewers() > max_count ? nullptr : target;
   }
 
   void relocate_viewers(ChannelId channel, const NodeEntry& edge) {

@@ -26,8 +26,6 @@ constexpr size_t max_substituted_count = max_gathered_count / 8;
 /// is for many edges, where those that got the most large parts would be far above the mean.
 constexpr double min_spread_share = 0.1;
 constexpr double max_spread_share = 0.3;
-/// Consecutive viewers that are passed on to the same edge, so that its feed is worth relaying.
-constexpr size_t min_overflow_group_size = 4;
 constexpr Duration gathering_window = 1s;
 /// Above every bundle index, and low enough that no range from a cursor overflows.
 constexpr BundleIndex max_cursor_index = BundleIndex{1} << 48U;

@@ -4,6 +4,9 @@
 
 namespace tracksplit {
 
+/// Consecutive viewers that are passed on to the same edge, so that its feed is worth relaying.
+inline constexpr size_t min_overflow_group_size = 4;
+
 /// Empty if `edge` does not serve `protocol`.
 inline const std::string& get_viewer_address(const NodeEntry& edge, ViewerProtocol protocol) {
   return protocol == ViewerProtocol::native ? edge.client_address : edge.http_address;
