@@ -24,6 +24,7 @@ def add_load_arguments(parser: argparse.ArgumentParser, size: str) -> None:
     parser.add_argument("--channel-count", type=int, default=40)
     parser.add_argument("--language-count", type=int, default=len(LANGUAGES))
     parser.add_argument("--video-kbps", type=int, default=2500)
+    parser.add_argument("--channels-per-merger", type=int, default=50)
     parser.add_argument("--size", default=size, help="of the picture")
     parser.add_argument("--duration-s", type=int, default=20, help="of the measurement")
 
@@ -45,10 +46,11 @@ class MediaLoad:
         self.durations_s: dict[str, int] = {}
         self.encoders: list[subprocess.Popen[bytes]] = []
         (directory / "config.toml").write_text(config_text + COPY_PIPELINE)
+        merger_count = max(4, len(self.names) // options.channels_per_merger)
         processor_count = max(2, len(self.names) // 125)
         self.cluster = stack.enter_context(contextlib.closing(LocalCluster(
             options.program, f"--config={directory}/config.toml", f"--data-directory={directory}/data",
-            f"--ingests={math.ceil(len(self.names) / 100)}", f"--mergers={max(4, len(self.names) // 50)}",
+            f"--ingests={math.ceil(len(self.names) / 100)}", f"--mergers={merger_count}",
             f"--video-processors={processor_count}", f"--audio-processors={processor_count}",
             f"--edges={edge_count}")))
         self._admin_url = f"http://{self.cluster.get_addresses('admin')['coordinator-0']}/v1"
