@@ -19,6 +19,11 @@ from sync_fixture import SyncFixture
 SKIP_STATUS = 77
 # Two connections that share the link lose the picture for over 6 s.
 MAX_FREEZE_S = 2
+# The player does not expose its instance of hls.js, which emits several events a second.
+CAPTURE_HLS_SCRIPT = """{
+  const { emit } = Hls.prototype;
+  Hls.prototype.emit = function (...values) { window.hls = this; return emit.apply(this, values); };
+}"""
 
 
 def measure_freeze_at_language_changes(test: SyncFixture) -> float:
@@ -81,7 +86,11 @@ class HlsWeakLinkTest(SyncFixture):
         wait_for_page(self.browser, "probe.records.pictures.length > 300")
         freeze_s = measure_freeze_at_language_changes(self)
         # Playback must continue afterwards, even if the known issue shows.
-        wait_for_page(self.browser, "player.state == 'live' && probe.records.pictures.length > 30")
+        # With whole segments, the target latency itself is beyond the 8 s from which the state is "behind".
+        self.browser.evaluate_expression(CAPTURE_HLS_SCRIPT)
+        wait_for_page(self.browser, "['live', 'behind'].includes(player.state) && video.readyState >= 3 && "
+                                    "window.hls && hls.latency <= hls.maxLatency && "
+                                    "probe.records.pictures.length > 30")
         self.assertGreaterEqual(freeze_s, MAX_FREEZE_S, "the known issue has not shown")
         self.skipTest(f"known issue: freeze_s={freeze_s:.1f} reaches MAX_FREEZE_S={MAX_FREEZE_S}")
 
