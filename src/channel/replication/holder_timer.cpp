@@ -10,9 +10,12 @@ void HolderTimer::record_write(LogIndex last_index, Instant now, Duration networ
 
 void HolderTimer::time_last_write() {
   timed_write_ = last_write_;
+  // The mean follows a holder that slows down gradually, so the timeout needs a limit.
+  const Duration timeout = std::min(
+      mean_commit_time_ + std::max(4 * commit_time_deviation_, ReplicationTiming::min_holder_lateness),
+      default_timing.silence_timeout);
   // A substitute's entries would wait in the same send queue, and lengthen it.
-  timed_deadline_ = last_write_.time + mean_commit_time_ + 2 * last_write_.network_delay +
-                    std::max(4 * commit_time_deviation_, ReplicationTiming::min_holder_lateness);
+  timed_deadline_ = last_write_.time + timeout + 2 * last_write_.network_delay;
 }
 
 void HolderTimer::update(LogIndex held_index, LogIndex commit_index, Instant now) {

@@ -102,9 +102,13 @@ void CutoffController::update_proposal(Instant now, const Conditions& conditions
   if ((std::exchange(has_stalled_, false) || now - progress_time_ > max_progress_interval) &&
       !conditions.is_running)
     stall_end_time_ = now;
-  // A speed that covers a stall says nothing about the capacity.
-  if (now - stall_end_time_ < LatenessMeter::window) sample.speed = sample.recent_speed;
+  // A speed that covers a stall is only a lower bound of the capacity.
+  if (now - stall_end_time_ < LatenessMeter::window)
+    sample.speed = std::max(sample.speed, sample.recent_speed);
   if (conditions.is_overloaded) overload_time_ = now;
+  // An ingest's own iteration may outlast the drain, and its first sample still shows the earlier load.
+  if (std::exchange(update_time_, now) <= decrease_time_ && get_cutoff() != no_cutoff)
+    drain_end_time_ = std::max(drain_end_time_, now);
   min_lateness_ = now <= std::max(drain_end_time_, stall_end_time_)
                       ? sample.lateness
                       : std::min(min_lateness_, sample.lateness);

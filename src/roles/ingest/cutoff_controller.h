@@ -61,6 +61,7 @@ class CutoffController {
   std::array<ChannelRank, 2> carried_cutoffs_{no_cutoff, no_cutoff};
   std::vector<LatenessSample> samples_;
   size_t waiting_count_ = 0;
+  Instant update_time_;
   Instant progress_time_;
   bool has_stalled_ = false;
   Instant stall_end_time_;

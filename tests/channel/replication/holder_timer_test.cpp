@@ -55,6 +55,11 @@ TEST_F(HolderTimerTest, HoldersAreNotLateIfAllCommitsAreSlow) {
   EXPECT_FALSE(timer.is_late());
 }
 
+TEST_F(HolderTimerTest, HolderThatSlowsDownGraduallyIsLate) {
+  for (Duration time = 5ms; time < 300ms; time += 1ms) run_write(time, time);
+  EXPECT_TRUE(timer.is_late());
+}
+
 TEST_F(HolderTimerTest, QueueOfTheOwnLinkIsNoLateness) {
   run_writes(100, 5ms, 5ms);
   EXPECT_FALSE(run_write(50ms, 50ms, /*network_delay=*/40ms));

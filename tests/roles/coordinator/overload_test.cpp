@@ -338,6 +338,38 @@ TEST_F(OverloadTest, WorkStaysOnLimitedDisksWhileTheOthersCarryHalfAsMuch) {
   EXPECT_THAT(std::get<Error>(open_channel(make_request("late"))).message, HasSubstr("merger disk speed"));
 }
 
+TEST_F(OverloadTest, LeadersStayWhileTwoOfThreeDisksLackBandwidth) {
+  start_cluster(3);
+  ASSERT_TRUE(open_channels(30).empty());
+  mergers_[1]->load.disk = mergers_[2]->load.disk = {.sync_delay = 300ms, .lacks_bandwidth = true};
+  simulation_.run_for(6s);
+  EXPECT_EQ(get_status()["counters"]["leader_move_count"], 0);
+}
+
+TEST_F(OverloadTest, WorkDoesNotMoveToDisksThatMeasureTheSameLimit) {
+  start_cluster(3);
+  ASSERT_TRUE(open_channels(30).empty());
+  for (TestNode* merger : mergers_)
+    merger->load.disk.throughput = {.bandwidth_kbps = 1000, .write_kbps = 900};
+  simulation_.run_for(500ms);
+  mergers_[0]->load.disk.sync_delay = 600ms;
+  mergers_[0]->load.disk.lacks_bandwidth = true;
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_status()["counters"]["leader_move_count"], 0);
+  for (const size_t index : {1, 2}) mergers_[index]->load.disk.throughput.bandwidth_kbps = 2500;
+  simulation_.run_for(2s);
+  EXPECT_EQ(count_leaders(*mergers_[0]), 0);
+}
+
+TEST_F(OverloadTest, LongRoundTripsOfStarvedMergersMoveNoLeader) {
+  start_cluster(3);
+  ASSERT_TRUE(open_channels(30).empty());
+  for (const size_t index : {1, 2})
+    mergers_[index]->load = {.queueing_delay = 3ms, .is_starved = true, .network_delay = 30ms};
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_status()["counters"]["leader_move_count"], 0);
+}
+
 TEST_F(OverloadTest, LeadersMoveToASingleReceiverOnlyAfterALastingOverload) {
   start_cluster(3);
   ASSERT_TRUE(open_channels(30).empty());

@@ -141,6 +141,7 @@ void NodeRegistry::handle_load(NodeId id, const NodeLoad& load) {
   if (node == nullptr) return;
   NodeStatus& status = state_.get_status(id);
   status.stutter.add_report(load);
+  const bool was_overloaded = status.signal.is_severely_overloaded();
   status.load = load;
   const Instant previous_time = std::exchange(status.report_time, state_.now());
   if (load.disk.sync_delay >= slow_sync_delay) {
@@ -150,6 +151,11 @@ void NodeRegistry::handle_load(NodeId id, const NodeLoad& load) {
   status.signal.add_report(node->role, load, state_.count_channels(*node),
                            state_.now() - std::max(previous_time, status.disconnect_time));
   if (node->role == Role::merger) update_eligibility(state_, *node);
+  if (node->role != Role::merger || was_overloaded || !status.signal.is_severely_overloaded()) return;
+  // The mergers that reported the same overload a moment earlier have counted this one as a receiver.
+  for (const auto& [other_id, other] : state_.get_view().get_nodes()) {
+    if (state_.get_status(other_id).ineligibility_reason != nullptr) update_eligibility(state_, other);
+  }
 }
 
 const NodeEntry* NodeRegistry::find_node_by_name(const std::string& name) const {

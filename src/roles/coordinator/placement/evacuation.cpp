@@ -27,6 +27,7 @@ bool has_receivers(const ClusterState& state, const NodeStatus& source) {
   const bool has_stalled_disk = !source.load.is_starved && source.load.disk.sync_delay >= stalled_sync_delay;
   size_t receiver_count = 0;
   size_t equally_loaded_count = 0;
+  bool has_equal_leader = false;
   for (const auto& [id, node] : state.get_view().get_nodes()) {
     const NodeStatus& status = state.get_status(id);
     // The copies raise the level of their receivers, which must not keep channels on a stalled disk.
@@ -36,15 +37,17 @@ bool has_receivers(const ClusterState& state, const NodeStatus& source) {
         has_same_disk_limit(source, status))
       continue;
     ++receiver_count;
-    if (status.usage.demand.weight >= source.usage.demand.weight / 4 * 3) ++equally_loaded_count;
+    if (status.usage.demand.weight < source.usage.demand.weight / 4 * 3) continue;
+    ++equally_loaded_count;
+    has_equal_leader |= status.usage.leader_weight >= source.usage.leader_weight;
   }
   // A merger with much less work may have the same limit, and a copy would overload it. With a full set of
   // receivers, takeovers can move whole channels, and copy only their heads.
   if (receiver_count >= (lacks_throughput(source.load) ? replication_factor : 1)) return true;
-  // A single receiver may only be the last merger to report the same overload. It can take leaderships,
-  // which saves CPU time but no write.
-  const bool lacks_cpu_time = source.signal.get_cpu().is_overloaded() && !source.load.disk.lacks_bandwidth;
-  return equally_loaded_count >= (lacks_cpu_time ? 1U : 2U);
+  // A single receiver can take leaderships, which saves CPU time but no write. It may only be the last merger
+  // to report the same overload, or be idle because it leads less.
+  return equally_loaded_count >= 2 ||
+         (has_equal_leader && source.signal.get_cpu().is_overloaded() && !source.load.disk.lacks_bandwidth);
 }
 
 const char* find_ineligibility_reason(ClusterState& state, NodeId merger) {

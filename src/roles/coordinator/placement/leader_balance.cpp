@@ -23,7 +23,7 @@ bool can_lead(const ClusterState& state, const ChannelEntry& channel, NodeId mer
   const bool lacks_history = contains_node(channel_status.backfilling_voters, merger) &&
                              compute_max_viewer_delay(*channel.config) > 0us;
   return state.is_eligible(merger) && !status.is_suspected && !is_poorly_connected(state, merger) &&
-         !status.load.is_starved && !status.was_evacuated && merger != channel_status.lagging_voter &&
+         !lacks_throughput(status.load) && !status.was_evacuated && merger != channel_status.lagging_voter &&
          !lacks_history && status.report_time >= status.connect_time;
 }
 

@@ -335,6 +335,8 @@ NodeId ReplicaMover::choose_leader_move(const ChannelEntry& channel, bool has_so
                                         const std::function<bool(NodeId)>& is_allowed) const {
   using enum LeaderBalance;
   const NodeId source = channel.replicas.front();
+  // Its round trips are long too, but only an evacuation checks that the target has capacity.
+  if (lacks_throughput(state_.get_status(source).load)) return NodeId::none;
   // Only a move because of congestion must wait for its effect on the source.
   NodeId target =
       budget_.is_in_outage() ? choose_next_leader(state_, channel, outage, is_allowed) : NodeId::none;

@@ -395,6 +395,13 @@ TEST_F(SlowMergersTest, StalledBroadcastLeavesTwoSlowDisksInACongestedCluster) {
   EXPECT_TRUE(report_stall({id}, 750ms));
 }
 
+TEST_F(SlowMergersTest, DisksThatAllLackBandwidthCauseNoTakeover) {
+  start_with_channel(4);
+  for (TestNode* merger : mergers_) merger->load.disk = {.sync_delay = 30ms, .lacks_bandwidth = true};
+  for (const size_t index : {0, 1}) get_voter(index).load.disk.sync_delay = 300ms;
+  EXPECT_FALSE(report_stall({id}, 750ms));
+}
+
 TEST_F(SlowMergersTest, OneSlowDiskCausesNoTakeover) { EXPECT_FALSE(is_taken_over(5, 1)); }
 
 TEST_F(SlowMergersTest, TakeoverNeedsTwoFastDisks) { EXPECT_FALSE(is_taken_over(3, 2)); }
