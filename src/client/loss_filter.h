@@ -17,12 +17,11 @@ class LossFilter {
       }
       // Only the first caption will show that the output has any, and that those of this audio are lost.
       if (!received.caption && first_packet_time_ && first_packet_time_ < range.end_timestamp)
-        caption_loss_ = {Source::audio, std::max(range.first_timestamp, *first_packet_time_),
-                         range.end_timestamp};
+        add_caption_loss(std::max(range.first_timestamp, *first_packet_time_), range.end_timestamp);
       omit_until(range, received.caption ? std::min(received.packet, received.caption) : received.packet);
     }
-    if (caption_loss_ && !bundle.audio.captions.empty())
-      loss.ranges.push_back(*std::exchange(caption_loss_, std::nullopt));
+    if (!bundle.audio.captions.empty())
+      std::ranges::copy(std::exchange(caption_losses_, {}), std::back_inserter(loss.ranges));
     if (!first_packet_time_ && !bundle.audio.packets.empty())
       first_packet_time_ = bundle.audio.packets.front().unit.timestamp;
     std::erase_if(loss.ranges,
@@ -31,12 +30,22 @@ class LossFilter {
   }
 
  private:
+  /// An output without captions never reports these, so the last range absorbs any further ones.
+  static constexpr size_t max_caption_loss_count = 16;
+
+  void add_caption_loss(SourceTime first_timestamp, SourceTime end_timestamp) {
+    if (caption_losses_.size() < max_caption_loss_count)
+      return caption_losses_.push_back({Source::audio, first_timestamp, end_timestamp});
+    LostRange& last = caption_losses_.back();
+    last.first_timestamp = std::min(last.first_timestamp, first_timestamp);
+    last.end_timestamp = std::max(last.end_timestamp, end_timestamp);
+  }
   static void omit_until(LostRange& range, std::optional<SourceTime> timestamp) {
     if (timestamp) range.first_timestamp = std::max(range.first_timestamp, *timestamp + 1us);
   }
 
   std::optional<SourceTime> first_packet_time_;
-  std::optional<LostRange> caption_loss_;
+  std::vector<LostRange> caption_losses_;
 };
 
 }  // namespace tracksplit

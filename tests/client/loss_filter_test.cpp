@@ -32,5 +32,15 @@ TEST(LossFilter, ReportsReceivedAudioOnlyOnceTheOutputTurnsOutToHaveCaptions) {
   EXPECT_THAT(filter.add_bundle(captioned, {}, received).ranges, IsEmpty());
 }
 
+TEST(LossFilter, ReportsEachLossBeforeTheFirstCaption) {
+  LossFilter filter;
+  filter.add_bundle({.audio = {.packets = {make_unit(1s)}}}, {}, {});
+  const TrackTimestamps received{.packet = SourceTime(6s)};
+  filter.add_bundle({}, {{make_range(Source::audio, 0s, 2s)}}, received);
+  filter.add_bundle({}, {{make_range(Source::audio, 3s, 4s)}}, received);
+  EXPECT_THAT(filter.add_bundle({.audio = {.captions = {make_unit(4s)}}}, {}, received).ranges,
+              ElementsAre(make_range(Source::audio, 1s, 2s), make_range(Source::audio, 3s, 4s)));
+}
+
 }  // namespace
 }  // namespace tracksplit
