@@ -79,5 +79,43 @@ TEST_F(ForgottenSealTest, NoUnitIsLostIfPublishSealIsLost) {
   EXPECT_EQ(heal_and_finish_run(), 0);
 }
 
+/// The parameter is the index of an ingest.
+class UnconfirmedSealTest : public UnitLossTest, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(, UnconfirmedSealTest, testing::Values(0, 1));
+
+TEST_P(UnconfirmedSealTest, BackupReplacesAPublisherThatDoesNotAnswer) {
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
+  run_for(50ms);
+  get_workload().get_publisher_host().pause();
+  bool is_accepted = false;
+  const Publisher backup(get_workload().get_viewer_host(),
+                         {.addresses = {get_cluster().list_client_addresses(Role::ingest).at(GetParam())},
+                          .channel = plan.workloads.front().request,
+                          .is_backup = true},
+                         {.on_accepted = [&](ChannelId, const std::string&) { is_accepted = true; }});
+  EXPECT_TRUE(run->get_simulation().run_until([&] { return is_accepted; }, 2s));
+}
+
+TEST_F(ForgottenSealTest, PublisherConfirmsAlthoughItsIngestHasStoppedReading) {
+  ASSERT_NO_FATAL_FAILURE(start_channel());
+  SimulatedNode& coordinator = *get_cluster().list_nodes(Role::coordinator).front();
+  SimulatedCluster::kill_node(coordinator);
+  for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
+  // The ingest's window is full after 6.4 s.
+  run_for(10s);
+  get_cluster().start_node(coordinator);
+  ASSERT_TRUE(run->get_simulation().run_until(
+      [&] {
+        const ChannelEntry* entry = get_cluster().find_entry("news");
+        return entry != nullptr && !entry->generations.empty();
+      },
+      10s));
+  const uint64_t bundle_count = get_live_viewer().bundle_count;
+  EXPECT_TRUE(
+      run->get_simulation().run_until([&] { return get_live_viewer().bundle_count > bundle_count; }, 1s));
+  finish_run();
+}
+
 }  // namespace
 }  // namespace tracksplit
