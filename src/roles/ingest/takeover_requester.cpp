@@ -9,7 +9,7 @@ bool TakeoverRequester::follow_entry() {
   const ChannelEntry* entry = environment_.directory.find_channel(channel_);
   if (entry == nullptr || entry->get_generation_term() <= generation_term_) return false;
   generation_term_ = entry->get_generation_term();
-  generation_time_ = environment_.runtime.get_observed_time();
+  generation_time_ = next_request_time_ = environment_.runtime.get_observed_time();
   is_log_behind_ = false;
   return true;
 }

@@ -99,18 +99,17 @@ TEST_P(UnconfirmedSealTest, BackupReplacesAPublisherThatDoesNotAnswer) {
 
 TEST_F(ForgottenSealTest, PublisherConfirmsAlthoughItsIngestHasStoppedReading) {
   ASSERT_NO_FATAL_FAILURE(start_channel());
-  SimulatedNode& coordinator = *get_cluster().list_nodes(Role::coordinator).front();
-  SimulatedCluster::kill_node(coordinator);
-  for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
+  std::vector<SimulatedNode*> mergers = get_cluster().list_nodes(Role::merger);
+  std::erase(mergers, replicas[0]);
+  for (SimulatedNode* merger : mergers) SimulatedCluster::kill_node(*merger);
   // The ingest's window is full after 6.4 s.
   run_for(10s);
-  get_cluster().start_node(coordinator);
+  ASSERT_EQ(get_workload().count_takeovers(), 0);
+  for (SimulatedNode* merger : mergers) {
+    if (std::ranges::count(replicas, merger) == 0) get_cluster().start_node(*merger);
+  }
   ASSERT_TRUE(run->get_simulation().run_until(
-      [&] {
-        const ChannelEntry* entry = get_cluster().find_entry("news");
-        return entry != nullptr && !entry->generations.empty();
-      },
-      10s));
+      [&] { return !get_cluster().find_entry("news")->generations.empty(); }, 10s));
   const uint64_t bundle_count = get_live_viewer().bundle_count;
   EXPECT_TRUE(
       run->get_simulation().run_until([&] { return get_live_viewer().bundle_count > bundle_count; }, 1s));

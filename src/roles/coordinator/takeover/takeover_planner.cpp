@@ -226,7 +226,12 @@ void TakeoverPlanner::add_generation(ChannelEntry channel, LogOutage& outage, st
   status.complete_voter_count = 0;
   status.handover_deadline = {};
   outage.generation_time = outage.leaderless_time = runtime_.get_observed_time();
-  if (outage.request) outage.request->message.is_log_behind = false;
+  if (outage.request) {
+    // The ingest measures the stall anew. If it loses its publisher, the request must soon yield to another.
+    outage.request->message.stall_time = 0us;
+    outage.request->message.is_log_behind = false;
+    outage.request->time = outage.generation_time;
+  }
   const ChannelId id = channel.id;
   channel.generations.push_back(std::move(generation));
   state_.put_channel(std::move(channel));
