@@ -45,6 +45,7 @@ void PublisherConnection::send(const Message& message) {
 
 void PublisherConnection::handle_frame(const Frame& frame) {
   last_frame_time_ = context_.runtime.get_observed_time();
+  if (is_skipping_to_seal_ && frame.type != PublishSeal::type) return;
   try {
     const bool is_known = dispatch_frame<PublishUnit, PublishRequest, PublishEnd, Heartbeat,
                                          PublishAsWaitingBackup, PublishAsContinuation, PublishReplayUnit,
@@ -225,6 +226,20 @@ void PublisherConnection::handle_message(PublishSeal&& message) {
   } else if (message.incarnation == attachment_->get_channel()) {
     attachment_->monitor.record_seal(message.term);
   }
+}
+
+// The confirmation waits behind units that may not be read before the takeover has ended. The publisher sends
+// them again on its next connection.
+bool PublisherConnection::check_seal() {
+  const Timing& timing = context_.options.links;
+  const bool is_awaited = attachment_->monitor.awaits_publisher_seal();
+  const Duration age = attachment_->monitor.get_generation_age();
+  if (is_skipping_to_seal_) return is_awaited && age < timing.get_reply_timeout();
+  if (is_reading_paused_ && is_awaited && age >= timing.heartbeat_interval) {
+    is_skipping_to_seal_ = true;
+    update_reading();
+  }
+  return true;
 }
 
 void PublisherConnection::report_conflict() {
@@ -418,10 +433,9 @@ void PublisherConnection::check_leader() {
     return;
   }
 
-  // The confirmation waits behind units that may not be read before the takeover has ended.
-  if (is_reading_paused_ && attachment_->monitor.awaits_publisher_seal() &&
-      attachment_->monitor.get_generation_age() >= context_.options.links.get_retry_delay())
-    return close_with_error({.code = ErrorCode::unavailable, .message = "a takeover needs the seal first"});
+  if (!check_seal())
+    return close_with_error(
+        {.code = ErrorCode::unavailable, .message = "a takeover has discarded the unread units"});
   if (attachment_->relay.is_awaited()) {
     // The answer waits behind units that cannot be read before the replay has ended.
     if (is_reading_paused_)
@@ -470,9 +484,10 @@ void PublisherConnection::set_state(State state) {
 }
 
 void PublisherConnection::update_reading() {
-  const bool should_pause = pending_error_ || end_cause_ || attachment_->pacer.should_pause_reading() ||
-                            attachment_->stream.is_window_full() ||
-                            rates_.is_throttled(context_.runtime.now());
+  const bool should_pause =
+      !is_skipping_to_seal_ &&
+      (pending_error_ || end_cause_ || attachment_->pacer.should_pause_reading() ||
+       attachment_->stream.is_window_full() || rates_.is_throttled(context_.runtime.now()));
   if (std::exchange(is_reading_paused_, should_pause) != should_pause) {
     connection_->set_reading_paused(should_pause);
   }

@@ -87,6 +87,8 @@ class PublisherConnection {
   void handle_resolution(const std::variant<ChannelId, Error>& result);
   void attach_channel(ChannelId channel);
   void send_seal_if_due();
+  /// Returns false if the connection has skipped input to read a PublishSeal, and must close now.
+  bool check_seal();
   /// True if `unit` shows that the log has lost units of a publisher which does not send SettledInput.
   bool reveals_cut(const Unit& unit) const;
   ArrivalStamp stamp_arrival() { return {context_.clocks.read_own_clock(), access_.is_delay_enforced()}; }
@@ -148,6 +150,7 @@ class PublisherConnection {
   /// durable.
   std::optional<Error> end_cause_;
   bool is_reading_paused_ = false;
+  bool is_skipping_to_seal_ = false;
   bool can_switch_ = false;
 
   // In observed time.

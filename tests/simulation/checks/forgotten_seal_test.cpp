@@ -79,8 +79,37 @@ TEST_F(ForgottenSealTest, NoUnitIsLostIfPublishSealIsLost) {
   EXPECT_EQ(heal_and_finish_run(), 0);
 }
 
-/// The parameter is the index of an ingest.
-class UnconfirmedSealTest : public UnitLossTest, public testing::WithParamInterface<size_t> {};
+/// The parameter is the index of the backup's ingest.
+class UnconfirmedSealTest : public UnitLossTest, public testing::WithParamInterface<size_t> {
+ protected:
+  /// Only the leader runs for 10 s. The ingest's window is full after 6.4 s.
+  void start_long_outage() {
+    ASSERT_NO_FATAL_FAILURE(start_channel());
+    for (SimulatedNode* merger : get_cluster().list_nodes(Role::merger)) {
+      if (merger != replicas[0]) SimulatedCluster::kill_node(*merger);
+    }
+    run_for(10s);
+    ASSERT_EQ(get_workload().count_takeovers(), 0);
+  }
+
+  void start_spare_mergers() {
+    for (SimulatedNode* merger : get_cluster().list_nodes(Role::merger)) {
+      if (std::ranges::count(replicas, merger) == 0) get_cluster().start_node(*merger);
+    }
+    ASSERT_TRUE(run->get_simulation().run_until(
+        [&] { return !get_cluster().find_entry("news")->generations.empty(); }, 10s));
+  }
+
+  void expect_accepted_backup() {
+    bool is_accepted = false;
+    const Publisher backup(get_workload().get_viewer_host(),
+                           {.addresses = {get_cluster().list_client_addresses(Role::ingest).at(GetParam())},
+                            .channel = plan.workloads.front().request,
+                            .is_backup = true},
+                           {.on_accepted = [&](ChannelId, const std::string&) { is_accepted = true; }});
+    EXPECT_TRUE(run->get_simulation().run_until([&] { return is_accepted; }, 2s));
+  }
+};
 INSTANTIATE_TEST_SUITE_P(, UnconfirmedSealTest, testing::Values(0, 1));
 
 TEST_P(UnconfirmedSealTest, BackupReplacesAPublisherThatDoesNotAnswer) {
@@ -88,28 +117,19 @@ TEST_P(UnconfirmedSealTest, BackupReplacesAPublisherThatDoesNotAnswer) {
   for (const size_t index : {0, 1}) SimulatedCluster::kill_node(*replicas[index]);
   run_for(50ms);
   get_workload().get_publisher_host().pause();
-  bool is_accepted = false;
-  const Publisher backup(get_workload().get_viewer_host(),
-                         {.addresses = {get_cluster().list_client_addresses(Role::ingest).at(GetParam())},
-                          .channel = plan.workloads.front().request,
-                          .is_backup = true},
-                         {.on_accepted = [&](ChannelId, const std::string&) { is_accepted = true; }});
-  EXPECT_TRUE(run->get_simulation().run_until([&] { return is_accepted; }, 2s));
+  expect_accepted_backup();
 }
 
-TEST_F(ForgottenSealTest, PublisherConfirmsAlthoughItsIngestHasStoppedReading) {
-  ASSERT_NO_FATAL_FAILURE(start_channel());
-  std::vector<SimulatedNode*> mergers = get_cluster().list_nodes(Role::merger);
-  std::erase(mergers, replicas[0]);
-  for (SimulatedNode* merger : mergers) SimulatedCluster::kill_node(*merger);
-  // The ingest's window is full after 6.4 s.
-  run_for(10s);
-  ASSERT_EQ(get_workload().count_takeovers(), 0);
-  for (SimulatedNode* merger : mergers) {
-    if (std::ranges::count(replicas, merger) == 0) get_cluster().start_node(*merger);
-  }
-  ASSERT_TRUE(run->get_simulation().run_until(
-      [&] { return !get_cluster().find_entry("news")->generations.empty(); }, 10s));
+TEST_P(UnconfirmedSealTest, BackupReplacesAPublisherThatDoesNotAnswerAfterALongOutage) {
+  ASSERT_NO_FATAL_FAILURE(start_long_outage());
+  get_workload().get_publisher_host().pause();
+  ASSERT_NO_FATAL_FAILURE(start_spare_mergers());
+  expect_accepted_backup();
+}
+
+TEST_F(UnconfirmedSealTest, PublisherConfirmsAlthoughItsIngestHasStoppedReading) {
+  ASSERT_NO_FATAL_FAILURE(start_long_outage());
+  ASSERT_NO_FATAL_FAILURE(start_spare_mergers());
   const uint64_t bundle_count = get_live_viewer().bundle_count;
   EXPECT_TRUE(
       run->get_simulation().run_until([&] { return get_live_viewer().bundle_count > bundle_count; }, 1s));
