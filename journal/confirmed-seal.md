@@ -16,7 +16,7 @@ It costs a cut one round trip to the publisher, beside the seal of the mergers. 
 
 | Consequence | Rule |
 | --- | --- |
-| A publisher that has died without closing its connection never confirms, and its request outranks a backup's | After 500 ms its ingest stops asking, and other sessions there may confirm |
+| A publisher that has died without closing its connection never confirms, and its request outranks a backup's | After 250 ms its ingest stops asking, and other sessions there may confirm |
 | An ingest with a full window does not read the confirmation | It skips the input up to the confirmation, and then closes the connection |
 | Wrong guess: closing it suffices, because the next request carries the seal. That needed a second generation, and the next ingest waited 3 s for it, because a request lives for a quarter of its stall | A generation resets that lifetime |
 

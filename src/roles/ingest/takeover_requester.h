@@ -33,7 +33,7 @@ class TakeoverRequester {
   bool is_seal_requested() const;
   /// A publisher that runs would have confirmed that seal by now.
   bool is_seal_overdue() const {
-    return is_seal_requested() && get_generation_age() >= environment_.timing.get_reply_timeout();
+    return is_seal_requested() && get_generation_age() >= environment_.timing.silence_timeout;
   }
   /// A takeover is in progress at a recovery leader that this ingest reaches.
   bool reaches_recovery_leader() const;
