@@ -25,8 +25,8 @@ constexpr Duration min_round_interval = default_timing.silence_timeout;
 /// After this many servers, `retry_after` is taken to hold for the others too.
 constexpr size_t max_refusal_count = 3;
 constexpr Duration min_connect_timeout = 2 * default_timing.get_min_jitter();
-/// This bounds the time that a client loses if all of its round trips have grown.
-constexpr size_t max_replacement_count = 10;
+constexpr uint32_t max_replacement_count = 8;
+constexpr Duration replacement_refill_interval = default_timing.close_timeout;
 
 }  // namespace
 
@@ -45,7 +45,8 @@ ReconnectingConnection::ReconnectingConnection(Runtime& runtime, std::vector<std
         has_answer_ = is_superseded_ = false;
         connection_ = open(address_, redirect_count_);
       })),
-      hedge_timer_(runtime.create_timer([this] { open_next_hedge(); })) {
+      hedge_timer_(runtime.create_timer([this] { open_next_hedge(); })),
+      replacement_budget_(max_replacement_count, replacement_refill_interval) {
   set_addresses(std::move(addresses));
   address_ = addresses_.front();
   backoff_timer_->start_at(runtime_.now());
@@ -63,7 +64,7 @@ void ReconnectingConnection::mark_accepted(Duration extra_silence) {
   }
   cancel_hedges();
   redirect_count_ = 0;
-  remaining_replacement_count_ = 0;
+  connect_timeout_.reset();
 }
 
 void ReconnectingConnection::set_lag_allowance(Duration allowance) {
@@ -139,8 +140,7 @@ std::unique_ptr<ServerConnection> ReconnectingConnection::open(const std::string
   auto server = std::make_unique<ServerConnection>(runtime_, address, timeouts, jitter_, server_handlers_);
   if (is_reading_paused_) server->set_reading_paused(true);
   server->set_lag_allowance(handshake_allowance_);
-  if (remaining_replacement_count_ > 0)
-    server->start_connect_timeout(connect_timeout_ + handshake_allowance_);
+  if (connect_timeout_) server->start_connect_timeout(*connect_timeout_);
   server->send(Heartbeat{});
   handlers_.on_open(*server, redirect_count);
   return server;
@@ -283,7 +283,7 @@ void ReconnectingConnection::handle_frame(ServerConnection& server, const Frame&
   }
   if (!std::exchange(has_answer_, true) || hedge_cause_ == HedgeCause::silence) {
     failure_times_.erase(address_);
-    if (accept_time_) remaining_replacement_count_ = 0;
+    if (accept_time_) connect_timeout_.reset();
     // After a refusal, a viewer continues with its hedges, which are ahead of any new connection.
     if (kind_ != ClientKind::viewer) {
       stop_hedging();
@@ -325,18 +325,19 @@ void ReconnectingConnection::handle_suspicion(const ServerConnection& server) {
   if (&server == connection_.get() && hedge_cause_ == HedgeCause::none) {
     hedge_cause_ = HedgeCause::silence;
     reset_backoff_if_stable();
-    connect_timeout_ = std::max(2 * connection_->estimate_round_trip(), min_connect_timeout);
-    // On a longer path, the usual hedges are as fast.
-    if (accept_time_ && connect_timeout_ < viewer_answer_timeout / 2)
-      remaining_replacement_count_ = max_replacement_count;
+    const Duration timeout = std::max(2 * connection_->estimate_round_trip(), min_connect_timeout) +
+                             jitter_.get_jitter(runtime_.get_observed_time()) + handshake_allowance_;
+    // On a longer path, or one that has been late recently, the usual hedges are as fast.
+    if (accept_time_ && timeout < viewer_answer_timeout / 2) connect_timeout_ = timeout;
   }
   start_hedge({});
 }
 
 void ReconnectingConnection::handle_slow_connect(const ServerConnection& server) {
-  const std::string* candidate = remaining_replacement_count_ > 0 ? choose_random_address(false) : nullptr;
-  if (candidate == nullptr) return;
-  --remaining_replacement_count_;
+  const std::string* candidate = connect_timeout_ ? choose_random_address(false) : nullptr;
+  if (candidate == nullptr || !replacement_budget_.take_token(runtime_.now())) return;
+  // Each further silent host makes it more likely that this client's own link is slow.
+  *connect_timeout_ += *connect_timeout_ / 8;
   const std::string& address = *candidate;
   record_failure(server.get_address());
   if (&server == connection_.get()) {

@@ -104,7 +104,7 @@ class ReconnectingConnection {
   void handle_suspicion(const ServerConnection& server);
   /// When a zone is cut off, a third of the addresses are silent, and among thousands of clients some choose
   /// many of them in a row. An attempt that no host has accepted has cost no server anything, so another
-  /// address replaces it at once, outside the retry policy.
+  /// address replaces it at once.
   void handle_slow_connect(const ServerConnection& server);
   void handle_failure(const ServerConnection& server, const std::string& reason, bool is_timeout);
   void record_failure(const std::string& address);
@@ -144,8 +144,9 @@ class ReconnectingConnection {
   std::map<std::string, Instant> failure_times_;
 
   /// From the silence of an accepted server until the next acceptance; see handle_slow_connect.
-  size_t remaining_replacement_count_ = 0;
-  Duration connect_timeout_{};
+  std::optional<Duration> connect_timeout_;
+  /// It spans silences, so that a client whose own link is congested soon stops replacing its attempts.
+  RetryBudget replacement_budget_;
 
   bool is_reading_paused_ = false;
   Duration handshake_allowance_{};

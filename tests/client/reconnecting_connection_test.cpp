@@ -71,12 +71,11 @@ class ZoneCutTest : public testing::TestWithParam<ReconnectingConnection::Client
   /// Returns the time until the last client has been accepted again.
   Duration cut_off_first_zone(size_t client_count) {
     for (int count = 0; count < 3; ++count) add_zone();
-    SimulatedRuntime& host = simulation.add_host("clients");
     for (size_t index = 0; index < client_count; ++index) {
       clients.emplace_back(
-          host, addresses,
+          client_host, addresses,
           ReconnectingConnection::Handlers{
-              .on_open = [](ServerConnection&, uint8_t) {},
+              .on_open = [this](ServerConnection&, uint8_t) { ++attempt_count; },
               .on_frame =
                   [this, index](const Frame&) {
                     clients[index].mark_accepted();
@@ -88,16 +87,18 @@ class ZoneCutTest : public testing::TestWithParam<ReconnectingConnection::Client
     simulation.run_for(3s);
     EXPECT_EQ(std::exchange(acceptance_count, 0), client_count);
     const Duration cut_time = simulation.get_time();
-    simulation.get_network().partition(host, zones.front().host);
+    simulation.get_network().partition(client_host, zones.front().host);
     EXPECT_TRUE(simulation.run_until([&] { return acceptance_count >= client_count; }, 20s));
     return simulation.get_time() - cut_time;
   }
 
   Simulation simulation{5};
+  SimulatedRuntime& client_host = simulation.add_host("clients");
   std::deque<Zone> zones;
   std::vector<std::string> addresses;
   std::deque<ReconnectingConnection> clients;
   size_t acceptance_count = 0;
+  size_t attempt_count = 0;
 };
 INSTANTIATE_TEST_SUITE_P(, ZoneCutTest,
                          testing::Values(ReconnectingConnection::ClientKind::publisher,
@@ -107,6 +108,20 @@ TEST_P(ZoneCutTest, LastOfManyClientsFindsAnotherZoneSoonWithOneConnection) {
   constexpr size_t client_count = 2000;
   EXPECT_LT(cut_off_first_zone(client_count) / 1ms, 600);
   EXPECT_EQ(zones[1].connections.size() + zones[2].connections.size(), client_count);
+}
+
+TEST_P(ZoneCutTest, ClientWithACongestedLinkSoonStopsReplacingItsAttempts) {
+  cut_off_first_zone(1);
+  simulation.run_for(1min);
+  attempt_count = 0;
+  for (int count = 0; count < 5; ++count) {
+    for (const Zone& zone : zones) simulation.get_network().partition(client_host, zone.host);
+    simulation.run_for(380ms);
+    simulation.get_network().heal_partitions();
+    simulation.run_for(300ms);
+  }
+  // Eight replacements, and up to two hedges in each silence.
+  EXPECT_LE(attempt_count, 8 + 5 * 2);
 }
 
 TEST_P(ZoneCutTest, DistantClientAbandonsNoConnectionThatIsOnItsWay) {
