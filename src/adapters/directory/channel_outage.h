@@ -59,7 +59,8 @@ struct ChannelOutage {
     // so any other responsive link counts as evidence that this node is not cut off.
     if (responsive_count == 0 && (reachable_count == 0 || !has_responsive_link))
       return stall_time >= timing.get_suspicion_timeout();
-    if (is_partitioned()) return stall_time >= 2 * timing.silence_timeout;
+    // The one merger that a node in a cut-off zone still reaches cannot elect a leader.
+    if (is_partitioned()) return stall_time >= (has_failed_majority() ? 1 : 2) * timing.silence_timeout;
     // Otherwise the mergers are more likely at fault, and a new leader or a new incarnation is about to
     // appear.
     if (has_failed_majority()) return stall_time >= 5 * timing.silence_timeout;

@@ -31,6 +31,12 @@ TEST_F(OutageMonitorTest, RedirectsIfTheCoordinatorInTheZoneNeitherAnswersNorCon
   EXPECT_LE(measure_redirect_time(1300ms), 1600ms);
 }
 
+TEST_F(OutageMonitorTest, AdvisesASwitchAsSoonAsTheOtherZonesAreSilent) {
+  outage.is_coordinator_responsive = false;
+  outage.stall_time = default_timing.silence_timeout;
+  EXPECT_EQ(OutageMonitor::judge_connectivity(outage, default_timing), OutageMonitor::Verdict::advise_switch);
+}
+
 TEST_F(OutageMonitorTest, WaitsForTheTakeoverOfACongestedCluster) {
   // The first request, the probe's timeout with its allowance, and the interval to the next request.
   EXPECT_GE(measure_redirect_time(0ms), 100ms + 850ms + 200ms);
