@@ -8,6 +8,8 @@ namespace {
 
 /// With the usual keyframe interval of 2 s and a checkpoint every second, the new entries are a head by then.
 constexpr Duration max_head_deferral = 2500ms;
+/// New viewers start at the last keyframe, and do not wait for the history.
+constexpr Duration min_leader_output_span = 2s;
 
 }  // namespace
 
@@ -24,15 +26,14 @@ bool Backfill::is_deferred(ReplicaDuty duty, bool is_leader) const {
       !placement_.retiring.empty() || log_.lacks_entries_before_takeover() ||
       std::ranges::any_of(placement_.replicas, [this](NodeId node) { return environment_.is_lost(node); }))
     return false;
-  // New and resuming viewers start in the last seconds.
-  if (is_leader && !log_.spans_output(min_replay_duration)) return false;
+  if (is_leader && !log_.spans_output(min_leader_output_span)) return false;
   return log_.has_head() || environment_.now - start_time_ < max_head_deferral;
 }
 
-void Backfill::request_next_chunk(bool is_leader, bool blocks_election) {
+void Backfill::request_next_chunk(bool is_leader, bool stalls_viewers) {
   // After a takeover, these entries restore a quorum or end the viewers' gap, so no budget applies.
   const bool is_critical =
-      blocks_election || (log_.lacks_entries_before_takeover() && (is_leader || !log_.has_head()));
+      stalls_viewers || (log_.lacks_entries_before_takeover() && (is_leader || !log_.has_head()));
   // Until a new holder has the head, the channel would not survive the loss of its leader.
   const bool is_head = log_.has_standbys() && !log_.has_head();
   const bool is_urgent = is_leader || is_critical || is_head;

@@ -18,7 +18,7 @@ class Backfill {
       : environment_(environment), log_(log), placement_(placement) {}
 
   /// Sends the next request if one is due. Call it while the log's history is missing.
-  void request_next_chunk(bool is_leader, bool blocks_election);
+  void request_next_chunk(bool is_leader, bool stalls_viewers);
   /// In a zone outage, most logs get a new holder at once, and the links are at their fullest. The entries
   /// are still on the silent holder's disk, the new ones soon form a head, and the history expires, so the
   /// copy waits. See journal/zone-recovery.md.

@@ -187,12 +187,15 @@ void Replica::continue_backfill() {
                              (duty_ == ReplicaDuty::head_holder && !log_.has_head());
   if (!log_.get_state().is_history_missing || is_detached() || !needs_entries) return backfill_.reset();
   if (backfill_ == nullptr) backfill_ = std::make_unique<Backfill>(environment_, log_, placement_);
-  const bool is_awaited = blocks_election || is_taking_over() || (is_leader() && has_replaying_reader_);
+  const bool has_reader = is_leader() && has_replaying_reader_;
+  // A new leader with only the head lacks the cursors of the live viewers that are changing their edge.
+  const bool stalls_viewers = blocks_election || (has_reader && !log_.spans_output(min_replay_duration));
+  const bool is_awaited = stalls_viewers || has_reader || is_taking_over();
   if (!is_awaited && backfill_->is_deferred(duty_, is_leader())) return backfill_->release_slots();
   // On a slow link, is_copying_head() expires between two chunks of the head, and history would delay them.
   const auto* following = std::get_if<Following>(&state_);
   if (following == nullptr || !following->is_catching_up())
-    backfill_->request_next_chunk(is_leader(), blocks_election);
+    backfill_->request_next_chunk(is_leader(), stalls_viewers);
 }
 
 bool Replica::flush() {

@@ -164,6 +164,8 @@ std::string ReplicaGroup::run_command(const std::string& line) {
       {"hold_syncs", [&] { get_node().are_syncs_held = true; }},
       {"release_syncs", [&] { get_node().are_syncs_held = false; }},
       {"congest", [&] { get_node().environment.is_store_congested = true; }},
+      {"fill_link", [&] { get_node().environment.work_budget.update_load({}, {.network_delay = 1s}); }},
+      {"replay", [&] { get_node().replica->set_replaying_reader(true); }},
       {"drain", [&] { get_node().environment.is_draining = true; }},
   };
   commands.at(name)();

@@ -27,6 +27,8 @@ namespace tracksplit {
 ///   roll_back NODE      empties the disk of a killed founder, which keeps its identity
 ///   lose NODE           declares a node lost; it runs on unless it is killed
 ///   suspect NODE PEER   PEER has missed a heartbeat to NODE
+///   fill_link NODE      leaves a node no budget for history
+///   replay NODE         a viewer asks the leader for earlier bundles
 ///   hold_syncs|release_syncs|congest|drain|avoid NODE
 class ReplicaGroup {
  public:
