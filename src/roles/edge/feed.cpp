@@ -12,6 +12,10 @@ namespace {
 /// A replay feed of a high-bitrate channel ends early, at about this size.
 constexpr size_t max_replay_byte_count = 2 * 1024 * 1024;
 
+bool has_video_part(const std::optional<BundleCache>& cache) {
+  return cache && cache->get_video_end() > cache->get_first_index();
+}
+
 }  // namespace
 
 Feed::Feed(Runtime& runtime, ChannelId channel, std::optional<BundleRange> range, DurationHistogram& gaps)
@@ -58,7 +62,7 @@ Subscribe Feed::make_subscription(uint64_t serial) {
   if (range_) {
     subscription.first_bundle = range_->first;
     subscription.end_bundle = range_->end;
-    subscription.starts_at_join_point = includes_references_ && !cache_;
+    subscription.starts_at_join_point = includes_references_ && !has_video_part(cache_);
   }
   if (cache_) subscription.first_bundle = cache_->get_complete_end();
   if (!subscription.first_bundle) subscription.resume_bundle = resume_bundle_;
@@ -78,12 +82,13 @@ void Feed::handle_message(const SubscribeAccepted& accepted) {
     throw ProtocolError(fmt::format("output_count={} is not from 1 to {}", output_count, max_output_count));
   }
   const BundleIndex expected_index = requested_bundle_.value_or(accepted.first_bundle);
-  if (includes_references_ && !cache_ ? accepted.first_bundle > expected_index
-                                      : accepted.first_bundle != expected_index) {
+  // The previous source may have failed between its acceptance and the references.
+  const bool is_new_start = includes_references_ && !has_video_part(cache_);
+  if (is_new_start ? accepted.first_bundle > expected_index : accepted.first_bundle != expected_index) {
     throw ProtocolError(
         fmt::format("accepted first_bundle={} instead of {}", accepted.first_bundle, expected_index));
   }
-  if (cache_) {
+  if (cache_ && !is_new_start) {
     timestamp_guard_ = TimestampGuard(*cache_, languages_.size());
     return handle_message(OutputSuspension{});
   }

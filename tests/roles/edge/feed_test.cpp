@@ -57,5 +57,17 @@ TEST_F(DelayedFeedTest, ViewersWithTheSameEditShareItsMessages) {
   }
 }
 
+TEST_F(DelayedFeedTest, ReplayFeedAsksTheNextLeaderForItsReferencesUntilItHasAPart) {
+  Feed replay{host, ChannelId{1}, BundleRange{86, 150}, gaps};
+  replay.include_references();
+  replay.handle_message(
+      SubscribeAccepted{replay.make_subscription(1).stream, 86, MediaFormat::synthetic, {"es"}});
+  const Subscribe request = replay.make_subscription(2);
+  EXPECT_TRUE(request.starts_at_join_point);
+  replay.handle_message(SubscribeAccepted{request.stream, 60, MediaFormat::synthetic, {"es"}});
+  EXPECT_EQ(replay.get_cache()->get_first_index(), 60);
+  EXPECT_EQ(replay.get_range()->first, 60);
+}
+
 }  // namespace
 }  // namespace tracksplit
