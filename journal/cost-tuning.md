@@ -1,6 +1,6 @@
 # The last tuning of bytes, delay and CPU time
 
-**Goals for `dense_tls`:** 7.5 Gbit/s between nodes, 3.5 across zones, and 110 channels per core, without a new mechanism or stored format. **All three are missed:** 8.0 to 8.2, 3.6 to 3.7, and 48 to 64.
+**Goals for `dense_tls`:** 7.5 Gbit/s between nodes, 3.5 across zones, and 110 channels per core, without a new mechanism or stored format. **All three are missed:** 8.0 to 8.2, 3.6 to 3.8, and 48 to 64.
 The median delay of lightly loaded nodes fell by 4 to 5 ms.
 
 Real runs were on an otherwise idle AMD EPYC guest of 32 cores, with logs on tmpfs, three times in turn. None had a violation. Its speed drifted by over 10% between rounds, and the first run of a series was the slowest.
@@ -31,6 +31,9 @@ every false election or handover made the standby fetch the head and store the n
 | A holder is late after four deviations instead of two, and still after at least 10 ms | None with `--noise`, where the 10 ms decide. A model with independent commit times like those of the [full size](full-size.md) sent 6% of the writes to the standby instead of 11%. Its commit p99 rose from 26 to 28 ms, and the p99.9 from 34 to 42. Not measured on real machines |
 | Not adopted: a substitution ends once the holder has caught up, without a write in time | None visible with `--noise`, two seeds |
 | Not adopted: also 20 ms instead of 10 | Half of the substitutions, which is 2% of the entries, for 1 to 4 ms more at p99 |
+
+**A suspected regression.** The simulated `starved_mergers` had failed in none of 24 seeds before these changes, and then failed in 2 of 24. At c1937e0c, which limits the moves of leaders, it fails in 1 of 40, and in 2 of 40 with
+the third head restored. In the seed that was traced, one starved merger hands ten leaderships at once to another. The holder's deadline was not tested by itself, and the failure is not fixed.
 
 ### Duplicates decide the target
 
