@@ -107,3 +107,33 @@ It follows [locality](zones.md#a-home-zone-and-rings) and two payload copies. Si
 `shortages`, seeds 90,001 to 91,000: 24 stall, 29 suspend too many channels, and 2 fail otherwise. In five of the six stalls that were looked at, leaderships moved between mergers that were all overloaded; the sixth had takeovers.
 
 What remains at the cut are gaps of about 1 s. They were not traced further; history for the new second copies takes a fifth of the links meanwhile.
+
+## The third round
+
+At full size, the cut and the return each added a third to the median machine's traffic for 15 s, and the longest gaps were 2.1 to 3.3 s. Those had separate causes. Figures are simulated with `--noise` and one seed,
+unless they name 600 nodes. The [seventh full-size run](full-size.md) had the first three changes together: 36 stalls instead of 355, and no suspension.
+
+| Cause | Change | Its own gain |
+| --- | --- | --- |
+| Every new holder copied a minute of history as fast as the links allowed | While a zone is silent, and for a minute after, a history of up to a minute expires instead. The new entries form the head | 200 channels of 1 Mbit/s on 24 mergers: 0.5 Gbit of copies at the cut instead of 7.6, and 1.7 in the 25 s after the return instead of 15. The busiest merger sends 143 Mbit/s instead of 718. On 600 nodes, 2.5 Gbit/s in the first 5 s, and none after |
+| A client hedged to random addresses, a third of them silent, at 200 to 400 ms plus a backoff each. Among 4,000 viewers, one meets seven in a row | A hedge without a TCP answer after 40 ms is replaced | 3,300 viewers on 36 edges, one zone without power: the longest gap is 759 ms instead of 2,268, with the other changes but on unlimited links |
+| An edge kept 75 Mbit/s of each large channel, and its leaves all that they got | It keeps 25, and passes groups directly to one descendant after another | A Monte Carlo model of 105 edges without a zone: the busiest sends 646 Mbit/s instead of 865, and the median 461 instead of 435. On 600 nodes, the busiest machine sent 730 instead of 850 before the cut, and 1,100 instead of 1,200 without the zone |
+| Most channels of a leader had the same first follower: three mergers inherited 7 or 8 leaderships each, and four at most one | Successors take turns | At most 6 of 40 instead of 7 or more in a unit test. Not measured by itself in a scenario |
+| A cut-off ingest redirected to a random one, possibly in its zone, and each took 0.5 s to give up | It redirects to another zone | That was a gap of 1,955 ms in `zone_loss_small_links`; 893 ms with this and the previous change |
+| A cut-off ingest or edge that reached its own zone's replica waited 500 ms before its advice | 250 ms | `zone_loss_repeated`: 12 of 12 seeds pass, with at most 956 ms; before, one of 6 had 1,078 ms |
+| A leader with only the head got 32 KiB of history a second on a busy link, while a resuming viewer waited | The last 5 s are outside the budget | Script only. It is the likely cause of a 5.3 s gap on 600 nodes: the edge had the live feed after 2 s, and the viewer stayed in a replay feed |
+
+- **The simulator had hidden the longest gaps.** Its partition leaves clients connected, so they get advice. The fleet's firewall cuts them off too; `power_loss` of a zone reproduces that.
+- **Pacing the history at a share of the live traffic** was rejected on paper. It would have slowed the repair after any restart in a cluster of three mergers, for copies that expire before they finish.
+- **Deferring every retention** failed `missing_history` in 1 of 400 seeds, rightly. A longer history is copied as before, with its burst.
+- **Deferral first tripled the copies after the return:** a former holder got entries until its successor had the history, so appends rose from 600 to 830 Mbit/s. It now stops at the successor's head and keeps its part as a fragment.
+  Each substitution leaves a fragment too, and the seventeenth displaced the oldest, so the smallest goes instead.
+- **The first quick hedges had ten replacements for each silence.** On 600 nodes, the viewers of one congested load machine then opened a connection every 40 ms. The budget now spans silences, and recent lateness turns it off.
+- **Weighing successors in clusters of three and four mergers** made three disk and pause tests fail, by uneven disks. It applies from six mergers on.
+
+**Moved tracks.** On 600 nodes with replacements, about 2,000 tracks moved in 85 s: 1,000 followed their leader into its zone, 700 filled a new or restored processor, and 320 left an avoided one. So they are not balancing noise, but
+follow the 48 nodes that became avoided and the replacements. Six of a channel's seven tracks are audio, which replays nothing. They were left as they are.
+
+**What stands in the way.** The p99 from 5 to 10 s after the return was 1.68 times that before the cut, with a limit of 1.5. With the zone away and nothing being copied it is already 1.3 to 1.8 times, because the machines with an edge
+send 920 to 1,100 Mbit/s, and viewers return to their home zone only after 15 s. Their mergers could lead less, but nine in ten nodes measure at most 2 ms of network delay then, and no node reports its interface's rate. A zone's return
+also starts 600 handovers in 15 s, whose leaders fetched 5 s of history each; they now fetch 2 s, which has not run at that size.

@@ -57,6 +57,7 @@ const NodeEntry* EdgeTopology::choose_child(const std::string& channel_name) {
   if (!has_trees()) return nullptr;
   const Tree tree = build_own_tree(channel_name);
   std::vector<NodeId> children;
+  children.reserve(tree.other_trees.size() + std::min<size_t>(options_.relay_fanout, tree.edges.size()));
   for (const std::vector<NodeId>& other : tree.other_trees) children.push_back(other.front());
   const size_t first_rank = tree.own_rank * options_.relay_fanout + 1;
   for (size_t rank = first_rank; rank < std::min(first_rank + options_.relay_fanout, tree.edges.size());
