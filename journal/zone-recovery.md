@@ -125,7 +125,7 @@ unless they name 600 nodes. The [seventh full-size run](full-size.md) had the fi
 
 - **The simulator had hidden the longest gaps.** Its partition leaves clients connected, so they get advice. The fleet's firewall cuts them off too; `power_loss` of a zone reproduces that.
 - **Pacing the history at a share of the live traffic** was rejected on paper. It would have slowed the repair after any restart in a cluster of three mergers, for copies that expire before they finish.
-- **Deferring every retention** failed `missing_history` in 1 of 400 seeds, rightly. A longer history is copied as before, with its burst.
+- **Deferring every retention** failed `missing_history` in 1 of 400 seeds, rightly. A longer history is copied as before, with its burst. In clusters of four mergers, two ordinary failures looked like a zone, and 1% of `shortages_and_faults` failed the same check, so deferral needs nine mergers.
 - **Deferral first tripled the copies after the return:** a former holder got entries until its successor had the history, so appends rose from 600 to 830 Mbit/s. It now stops at the successor's head and keeps its part as a fragment.
   Each substitution leaves a fragment too, and the seventeenth displaced the oldest, so the smallest goes instead.
 - **The first quick hedges had ten replacements for each silence.** On 600 nodes, the viewers of one congested load machine then opened a connection every 40 ms. The budget now spans silences, and recent lateness turns it off.

@@ -6,6 +6,8 @@ namespace {
 /// Leaderships return to a zone within this time.
 constexpr Duration zone_recovery_time = 60s;
 constexpr int min_silent_merger_count = 2;
+/// The coordinator takes fewer than three mergers of each zone for single failures, and repairs them at once.
+constexpr int min_merger_count = 9;
 
 }  // namespace
 
@@ -111,8 +113,10 @@ bool PeerTable::has_silent_zone() const {
   if (std::ranges::none_of(peers_, is_peer_silent)) return false;
   std::map<std::string_view, int> silent_counts;
   std::set<std::string_view> running_zones;
+  int merger_count = 0;
   for (const auto& [id, node] : directory_.get_nodes()) {
     if (node.role != Role::merger || node.state == NodeState::lost) continue;
+    ++merger_count;
     const auto peer = peers_.find(id);
     const bool is_peer = peer != peers_.end();
     if (id == directory_.get_self_id() || (is_peer && peer->second.link->is_up())) {
@@ -121,6 +125,7 @@ bool PeerTable::has_silent_zone() const {
       ++silent_counts[node.zone];
     }
   }
+  if (merger_count < min_merger_count) return false;
   return std::ranges::any_of(silent_counts, [&](const auto& item) {
     return item.second >= min_silent_merger_count && !running_zones.contains(item.first);
   });
