@@ -42,11 +42,35 @@ On an idle machine of 32 cores, in three alternating runs each:
 - **CPU time alone misses a shared core.** An edge that got half of its core saw spare capacity. The time is now stretched by the loop's busy time, by at most 2.5.
 - A join costs about 1 ms for its backlog, and with TLS 0.7 to 0.9 ms more for the handshake.
 
+## The viewers of a failed edge
+
+`edge_loss_tls` still had gaps of 2,284, 822 and 1,251 ms. A log of each survivor's handshakes and threads, on an idle AMD EPYC, showed two causes, and the simulator a third.
+
+- **All viewers went to the same survivor.** Those of one edge have the same address list, and took its next entry. That edge refused up to 102 handshakes, while the other waited for the hedges.
+  The hedges' random choice was uneven too: it took the first usable address after a random index, which gave the dead edge's successor two thirds.
+- **A session ticket is about a tenth of a handshake,** and a displaced viewer's ticket is of use only at a later visit. None is issued while over 32 viewers wait.
+- **The reserve had no margin.** Three edges at the admission limit give two edges a load of exactly 1, and the simulator then refused 33 displaced viewers. They may now raise it to 1.1.
+
+| Cut to 16 s, alternately | Longest gap, ms | A survivor's most handshakes in 250 ms |
+| --- | --- | --- |
+| Before, except for the hedges' even choice | 1,083; 855 | 182 to 231 |
+| A random next edge | 1,015; 747 | 175 to 226 |
+| Also no tickets | 678; 677; 682 | 207 to 257 |
+| Also the margin, which none of these runs needed | 720; 885; 883 | 202 to 242 |
+
+The last two rows differ only by the machine's state, so its noise is as large as each gain. With all three, the scenario as written gave 677, 889 and 724 ms without a refusal.
+Beside a real player it gave 860, 789 and 954 ms, and the player froze for 467, 317 and 533. `edge_saturation` passed three times, with gaps of 148 to 198 ms.
+
+I expected the refusals of a stalled edge and duplicate handshakes to matter. The logs had no such refusal, and at most 3% of the begun handshakes were wasted.
+
+The checker had reported no stall for the gap of 2,284 ms, because it excused every viewer that was refused for capacity. It now excuses one that has had a frame only if two edges are impaired.
+
 ## What stands in the way
 
-`edge_loss_tls` misses its 1,000 ms on that machine. Each survivor needs 560 handshakes, which is 0.45 s of CPU time, while its writes take 55% of the core. Holding
-writes for longer than 70 ms would free more, but the viewers would take the silence for a failure.
+During the surge, a survivor's writes take 50 to 60% of its core, its 550 handshakes 35 to 40%, and HTTP the rest. The gap passed 1 s from a load of about 0.55, and admission allows 0.67.
+A lower limit would refuse part of that scenario's 3,300 viewers. Holding writes for longer than 70 ms would free a little, but the viewers would take the silence for a failure.
 
-Four more runs had gaps of 939 to 1,049 ms, and no refusal. In a profile of the surge, handshakes got a third of each survivor's core, and over half of that was OpenSSL's libcrypto.
+`edge_saturation` fails with TLS, in one run beside the real player. The edge admitted 1,746 viewers, whose longest gap was 171 ms, and 2,116 others waited over 2 s for an answer.
+Probably the retries of 8,500 refused viewers need more handshakes than the rest of the core can do, and those that the queue refuses get no retry time. That was not traced.
 
 Network bandwidth and HLS viewers are not part of the prediction, and an edge that loses CPU time after admission sheds nobody.

@@ -42,3 +42,26 @@ A run of 600 nodes had a gap of 1,435 ms in a popular channel while its audience
   limit would put most viewers of such a channel two relays deep.
 - A feed left a working source as soon as its link to a new parent was up. A parent without the channel first loads a group of pictures. With a read of 1 s, the simulated gap was
   1,014 ms. With a probing subscription beside the working one, it is under 50 ms.
+
+## What a relay's failure cost, and the stall of the largest audience
+
+A run of 600 nodes had one stall of 2,084 ms at 25 s. I suspected the relay tree, but the stall was missing from the list of gaps, so it was a join. Its time and the scenario's seed identify the viewer:
+it ran on the load machine whose other viewers had gaps of 830 and 850 ms in those seconds. The records cannot show what it did. A viewer on such a link, however, closed all its hedges whenever
+one attempt was answered with a redirect, and started over with a new handshake. It now follows the redirect beside them, and declines redirects from its second hedge on.
+
+The benchmark now lists a viewer's requests, errors and heartbeats for the longest gaps and joins. With 106 simulated edges and the busiest one paused, those showed two more faults:
+
+- A child that had lost its relay took its connecting links to the mergers for a partition after 70 ms. It then dropped its own children, advised its viewers to leave, and turned away the displaced ones.
+  With 25 ms of delay, 12 of 13 edges did so, and the leader had 13 subscribers instead of 4. Such a feed now has 500 ms to connect, if any other link of its edge works.
+- Three redirects used up a viewer's four hedges, so the next refusal made it wait for 250 to 375 ms.
+
+| One-way delay, with noise | 2 ms | 5 ms | 10 ms |
+| --- | --- | --- | --- |
+| Longest gap before, ms | 538 | 317 | 904 |
+| With all of these changes | 239 | 317 | 432 |
+
+In the next run of 600 nodes, of which 82 of 112 load generators took part, the slowest join took 455 ms. Without one congested load machine, the longest gap was 610 ms, at an edge's replacement: that viewer opened five connections.
+Ending its redirects after the second would save about 200 ms, but could put nearly twice `spread_mbit_s` on one edge, and was not built.
+
+100,000 simulated viewers of a channel with 5 frames a second joined 106 edges within 5 s with a p99 of 125 ms, and the longest gap was 305 ms, a paused edge included. The slowest joins waited at the entry edge,
+to which five avoided edges sent all their viewers. Each now sends it 50 a second.
