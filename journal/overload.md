@@ -279,3 +279,55 @@ Three of 900 seeds failed after these changes, and none at 1dcba58. Both causes 
 - A publisher that switches to an overloaded ingest brings a backlog that `ArrivalClock` does not see. Viewers were 3.2 s late at a measured 1.4 s.
 - In one seed, a channel that its ingest had suspended continued in a new incarnation and was 10 s late, probably with its unread backlog.
 - A suspension lasts 12 to 15 s in about 1% of the seeds, probably because the merger reports no overload while it carries the others.
+
+## The stalls of `shortages`, by cause
+
+Seeds 1 to 1,000 had 24 stalls. Eighteen were replayed with a trace of the load reports, the moves, every channel's lateness and every decrease. The earlier guess, `evacuate_leader`, explained about a third.
+
+| Cause | Example seeds | Change |
+| --- | --- | --- |
+| Pacing shortens the syncs, so a limited disk looked fast, and takeovers went round four such disks | 37, 222, 585 | A disk that lacks bandwidth causes a takeover only if it is ineligible. Disks with the same estimated bandwidth are no receivers |
+| Leaderships moved to the one fast disk of three, which saves no write and copies heads | 268, 290, 352, 720 | A single receiver counts only for CPU time |
+| Each leader had its own queue, so one channel fell 0.8 s behind the others on the same disks, and was then ignored as an outlier | 295 | One queue per set of disks |
+| After a decrease, some survivors caught up at three times real time, and filled the disk that later ones needed | 346, 971 | At most 1.3 times under a disk's cutoff |
+| A slow drift was cut at 1.5 s, and then grew by 0.3 s more | 712, 1140 | An overload of over 2 s is cut at 1.2 s, and a second decrease comes at 1.4 s instead of 1.6 s |
+| A starved ingest took its own iterations for the mergers' delay | 591, 1456 | Its limit covers two iterations |
+| All publishers moved to an equally starved ingest, and a suspended one resumed inside its backlog | 147 | Under a cutoff only suspended ones move, and they first discard as much as they were suspended for |
+| Avoidance and the rule for busy links moved leaders, because a quota also causes pauses and long round trips | 1495, 1594 | Only an evacuation moves work from such a merger, and a starved loop has no network level |
+| The holder's timeout followed a disk that slowed down gradually, so the healthy standby got nothing | 151 | At most 250 ms |
+
+The first three changes left a stall in two of those 18. The table below has the 79 latest seeds of about 2,000, without control runs. Each row adds to the one above.
+A difference of two seeds is noise.
+
+| Change | Mean of the longest delay, ms | Over 1,700 | Over 2,000 | Suspended channel seconds per seed |
+| --- | --- | --- | --- | --- |
+| The first three, and the moves of publishers | 1,701 | 34 | 5 | 27.3 |
+| A lasting overload is cut at 1.2 s | 1,548 | 18 | 7 | 28.3 |
+| The starved ingest, avoidance, and no single receiver | 1,504 | 16 | 5 | 28.7 |
+| Earlier and deeper second decreases (only the earlier ones were kept) | 1,492 | 14 | 3 | 28.7 |
+| The limit on catching up, also for CPU time | 1,468 | 12 | 2 | 29.2 |
+| At most 90% of the capacity is kept, instead of 97% | 1,445 | 12 | 0 | 29.9 |
+
+Dropped: one queue for CPU shortages too (5 stalls instead of 3); keeping 75% (2 instead of 5, but 7% more suspension); scaling the limit with the survivors (no gain); the limit on catching up for CPU time, which delays the
+highest channel of a deep shortage; and no single receiver at all, which leaves a healthy merger idle beside two starved ones. With a single receiver that need not lead as much as its source, 7 of 24 seeds of `starved_mergers` failed instead of 1.
+
+| Seeds, each range run once | Version | Stalls | Needless suspensions | Others |
+| --- | --- | --- | --- | --- |
+| 1 to 1,000 | Before | 24 | 23 | 1 |
+| 3,001 to 4,000 | The last row above, with the limit on catching up only for disks | 1 | 23 | 1 |
+| 4,001 to 5,000 | With a single receiver again, and the holder's timeout | 2 | 19 | 1 |
+| 700,001 to 701,000 | All but the network level of a starved loop | 3 | 23 | 0 |
+| 800,001 to 801,000 | All | 5 | 20 | 1 |
+
+The last five were 2.1 to 2.6 s late and were not traced. Three of them stall identically in the version before.
+
+**Steal time.** A merger that lagged by 5 ms stayed a reason to pace and suspend for as long as its channels were late, whatever made them late. It now announces that it has idle time, and is then neither.
+`StealTimeOnCongestedLinksSuspendsNothing` failed at all three durations without that. A zone's loss on 600 nodes then suspended no channel instead of 7, in one run that had other changes too.
+
+### What remains
+
+- **Needless suspensions** did not change. With about four survivors, one channel is 25%, and their holders can share one disk. A starved ingest also decreases twice within a second.
+- **A copy or a handover on a limited disk** still delays a channel that is already late (seeds 4425 and 4557).
+- **`partial_capacity_loss`** failed 2 of 2 simulated seeds before these changes, with delays of 2.0 to 2.2 s and suspensions, and 5 of 6 after them, with gaps of 2.0 to 3.9 s and no suspension. In the two channels that were
+  looked at, commits continued after a starved leader had handed over, but the output did not. The likely cause is that the new leader lacks entries which the old one had committed and not yet output.
+- **`beyond_network` on real processes** admits 163 to 181 channels and stalls, against about 111 in the simulator. The likely cause is that its queues show only when a link is full. Nothing suspends channels for the network.

@@ -13,12 +13,11 @@ set_tests_properties(cluster.links_no_benchmark PROPERTIES PASS_REGULAR_EXPRESSI
 #   EXTENDED         Only `.ci/run full` runs it.
 #   SERIAL           No other test runs beside it.
 #   DISK             Its data is on a real disk, not on a tmpfs.
-#   KNOWN_FAILURES   See run_scenario.sh.
 function(add_scenario_test name core_count)
-  cmake_parse_arguments(PARSE_ARGV 2 scenario "SIMULATED;EXTENDED;SERIAL;DISK" KNOWN_FAILURES "")
+  cmake_parse_arguments(PARSE_ARGV 2 scenario "SIMULATED;EXTENDED;SERIAL;DISK" "" "")
   set(path ${PROJECT_SOURCE_DIR}/scenarios/${name}.toml)
   add_test(NAME scenario.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_scenario.sh $<TARGET_FILE:tracksplit> ${path}
-                                         ${core_count} ${scenario_KNOWN_FAILURES})
+                                         ${core_count})
   set_tests_properties(scenario.${name} PROPERTIES LABELS fault_scenario PROCESSORS ${core_count} SKIP_RETURN_CODE 77
                                                    TIMEOUT 400 RUN_SERIAL ${scenario_SERIAL})
   if(scenario_SIMULATED OR scenario_EXTENDED)
@@ -81,10 +80,6 @@ add_test(NAME simulation.lagging_quorum
          COMMAND simulate --scenario ${PROJECT_SOURCE_DIR}/scenarios/lagging_quorum.toml --scale 10 --seed-count 2 --jobs 1)
 set_tests_properties(simulation.lagging_quorum PROPERTIES LABELS fault_scenario TIMEOUT 900)
 
-add_test(NAME simulation.ingest_capacity_loss
-         COMMAND simulate --scenario ${PROJECT_SOURCE_DIR}/scenarios/ingest_capacity_loss.toml --scale 4 --seed-count 2 --jobs 1)
-set_tests_properties(simulation.ingest_capacity_loss PROPERTIES LABELS fault_scenario TIMEOUT 900)
-
 # It takes 6 minutes and 7 GB, so its name leaves it to `.ci/run full`. Its first burst is that of start_burst.
 add_test(NAME scenario.simulated_start_burst_after_ends
          COMMAND simulate --scenario ${PROJECT_SOURCE_DIR}/scenarios/start_burst_after_ends.toml --seed-count 1)
@@ -112,15 +107,14 @@ add_scenario_test(rolling_restart 8 EXTENDED)
 add_scenario_test(sentence_languages 12 EXTENDED)
 add_scenario_test(short_shortages 8 EXTENDED)
 
-# A host that slows down is a loss of CPU time for nodes with a quota, which is a known issue. simulation.starved_*
-# enforce every limit of the first two.
-set(overload_kinds "stall|late_resume|needless_suspension|wrong_survivor")
 foreach(name starved_ingests starved_mergers)
-  add_scenario_test(${name} 8 EXTENDED SERIAL
-                    KNOWN_FAILURES "${overload_kinds}|unexpected_refusal|premature_end|max_ended_channel_count")
+  add_scenario_test(${name} 8 EXTENDED SERIAL)
 endforeach()
 foreach(name capacity_loss disk_capacity_loss ingest_capacity_loss)
-  add_scenario_test(${name} 16 EXTENDED KNOWN_FAILURES "${overload_kinds}")
+  add_scenario_test(${name} 16 EXTENDED)
+  add_test(NAME simulation.${name}
+           COMMAND simulate --scenario ${PROJECT_SOURCE_DIR}/scenarios/${name}.toml --scale 4 --seed-count 2 --jobs 1)
+  set_tests_properties(simulation.${name} PROPERTIES LABELS fault_scenario TIMEOUT 900)
 endforeach()
 
 # Every other scenario that has faults is a benchmark, and needs a large machine to itself.

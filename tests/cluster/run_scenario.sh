@@ -1,10 +1,9 @@
 #!/usr/bin/env bash
-# Usage: run_scenario.sh PROGRAM SCENARIO MIN_CORE_COUNT [EXPECTED_FAILURES]
+# Usage: run_scenario.sh PROGRAM SCENARIO MIN_CORE_COUNT
 # Checks the promises of one scenario, and its limits other than those on speed, which depend on the machine.
-# Exit status 77 tells CTest that the machine is too small for it, or that it has failed only with the violations and
-# limits that the regular expression EXPECTED_FAILURES matches.
+# Exit status 77 tells CTest that the machine is too small for it.
 set -euo pipefail
-program=$1 scenario=$2 min_core_count=$3 expected_failures=${4:-}
+program=$1 scenario=$2 min_core_count=$3
 
 if (($(nproc) < min_core_count)); then
   echo "skipped: $scenario needs $min_core_count cores; this machine has $(nproc)"
@@ -18,8 +17,4 @@ failures=$(jq --raw-output '.failures[], (.violations | to_entries[] | select(.v
   (.expectations[] | select(.is_met | not) | .key | select(test("(delay|gap|recovery).*_ms|per_core") | not))' "$report")
 [[ -n $failures ]] || exit "$status"
 echo "failures: $failures"
-if [[ -z $expected_failures ]] || ((status > 1)) || grep --quiet --invert-match --line-regexp --extended-regexp \
-  "$expected_failures" <<<"$failures"; then
-  exit 1
-fi
-exit 77
+exit 1

@@ -117,7 +117,9 @@ void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_cou
   cpu_.add_level(std::min(classify_cpu(role, load, max_delay),
                           is_delayed_by_host || is_delayed_by_steal ? high : severe),
                  interval_count);
-  network_.add_level(classify_network(is_delayed_by_host ? 0us : load.network_delay), interval_count);
+  // The round trips of a starved loop include its own delay.
+  network_.add_level(classify_network(is_delayed_by_host || load.is_starved ? 0us : load.network_delay),
+                     interval_count);
   disk_.add_level(classify_disk(load.disk, sync_delay, channel_count), interval_count);
   const int64_t loaded_count = is_disk_loaded(load.disk.throughput) ? interval_count : -interval_count;
   disk_loaded_time_ =

@@ -402,6 +402,16 @@ TEST_F(SlowMergersTest, DisksThatAllLackBandwidthCauseNoTakeover) {
   EXPECT_FALSE(report_stall({id}, 750ms));
 }
 
+TEST_F(SlowMergersTest, LongRoundTripsOfStarvedVotersDoNotPreventATakeover) {
+  start_with_channel(6);
+  for (const size_t index : {0, 1}) {
+    overload_voter(index);
+    get_voter(index).load.network_delay = 50ms;
+  }
+  simulation_.run_for(600ms);
+  EXPECT_TRUE(report_stall({id}, 750ms));
+}
+
 TEST_F(SlowMergersTest, OneSlowDiskCausesNoTakeover) { EXPECT_FALSE(is_taken_over(5, 1)); }
 
 TEST_F(SlowMergersTest, TakeoverNeedsTwoFastDisks) { EXPECT_FALSE(is_taken_over(3, 2)); }
