@@ -39,6 +39,17 @@ void DurableTimeline::skip_to(SourceTime time) {
   log_.append(TimelineConfirmationRecord{time - last_timestamp, time});
 }
 
+void DurableTimeline::log_loss_before_session(SourceTime timestamp) {
+  const InputState& input = log_.input;
+  if (input.sources.video.has_session_unit || input.sources.audio.has_session_unit ||
+      get_generation_number(input.session_term) >= input.cut_generation_number ||
+      !has_other_session(input.session_id))
+    return;
+  const std::vector<LostRange>& losses = log_.state.get_takeovers().losses;
+  if (losses.empty() || losses.back().end_timestamp <= input.find_last_timestamp())
+    log_losses({timestamp, timestamp});
+}
+
 void DurableTimeline::log_possible_loss() {
   const SourceTime floor = find_floor(SourceTime(max_timestamp_magnitude));
   if (log_.input.is_timeline_unconfirmed && floor > log_.input.find_last_timestamp())

@@ -33,6 +33,9 @@ class DurableTimeline {
   std::optional<SourceTime> log_unrevealed_loss();
   /// Does the same, and skips that time. Call it before another session starts.
   void prepare_next_session();
+  /// Call it before each live unit. A session from before a cut may have had no unit to replay, so only its
+  /// first one shows where the units end that an earlier session may have lost.
+  void log_loss_before_session(SourceTime timestamp);
   /// If a cut has left the end of the timeline unknown, it logs everything after the log's units as lost.
   void log_possible_loss();
   /// Call it before a session gets a new offset. If a cut has left the end of the timeline unknown, it logs a

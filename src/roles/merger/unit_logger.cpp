@@ -130,6 +130,7 @@ std::variant<UnitLogger::Outcome, Error> UnitLogger::log_unit(StampedUnit stampe
   }
   last_unit_time_ = log_.runtime.now();
   has_logged_unit_ = true;
+  timeline_.log_loss_before_session(timestamp);
   log_.append_unit(std::move(unit), stamped.arrival);
   gaps_.log_gap_of_other_source(source, timestamp, elapsed);
   return Outcome::logged;

@@ -337,6 +337,20 @@ TEST_F(InputReplayTest, SessionWithoutSettledInputGetsItsOffsetFromTheDirectory)
   expect_units(0, 1);
 }
 
+TEST_F(InputReplayTest, SessionWithoutAnAcknowledgedUnitAnnouncesTheLossOfItsPredecessor) {
+  entry.previous_end.add_replaced_session(9);
+  start_leader(0);
+  offer_units({.stream = open_stream, .session_id = 1, .settled = {.term = old_term}}, 0);
+  tick_for(200ms);
+  change_leader();
+  resume_session(1);
+  for (const uint64_t sequence : {0, 1}) send_live_units(sequence);
+  expect_units(0, 2);
+  const SourceTime start(-max_timestamp_magnitude);
+  EXPECT_THAT(list_losses(), ElementsAre(LostRange{Source::video, start, get_time(0)},
+                                         LostRange{Source::audio, start, get_time(0)}));
+}
+
 TEST_F(InputReplayTest, RestartedEncoderOfAnEmptyLogStartsAtTheFloor) {
   start_leader(0);
   start_new_session(2);
