@@ -314,7 +314,7 @@ void OutputStreams::accept(Subscription& subscription) {
   SubscribeAccepted accepted{subscription.stream, std::ranges::min(subscription.next_audio),
                              config.request.format};
   for (const OutputConfig& output : config.outputs) {
-    if (output.caption_track)
+    if (output.caption_track && config.request.rates.audio.is_present())
       accepted.caption_outputs.push_back(static_cast<uint8_t>(accepted.languages.size()));
     accepted.languages.push_back(output.language);
     if (max_output_delay_ > 0us) accepted.output_delays.push_back(compute_output_delay(config, output));

@@ -77,6 +77,14 @@ TEST_F(DeferredPayloadTest, LiveViewerDoesNotWaitForTheFramesOfALaggingOne) {
   expect_complete_replay();
 }
 
+TEST_F(DeferredPayloadTest, LiveViewerOfAChannelWithoutAudioDoesNotSearchForCaptions) {
+  plan.workloads.front().request.rates.audio = {};
+  ASSERT_NO_FATAL_FAILURE(erase_log(4500ms));
+  run_for(3s);
+  expect_live_viewer(500ms);
+  finish_run();
+}
+
 TEST_F(DeferredPayloadTest, ReplayCoversAPlayoutDelay) {
   plan.workloads.front().request.playout_delay = 12s;
   ASSERT_NO_FATAL_FAILURE(erase_log(1s));

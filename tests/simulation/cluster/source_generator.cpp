@@ -18,9 +18,9 @@ SourceGenerator::SourceGenerator(Runtime& runtime, const PerSource<SourceRate>& 
 
 void SourceGenerator::emit_due_units() {
   while (true) {
-    const Source source = options_.sends_video && get_due_time(Source::video) <= get_due_time(Source::audio)
-                              ? Source::video
-                              : Source::audio;
+    const bool is_frame_next =
+        !rates_.audio.is_present() || get_due_time(Source::video) <= get_due_time(Source::audio);
+    const Source source = options_.sends_video && is_frame_next ? Source::video : Source::audio;
     if (get_due_time(source) > runtime_.now()) return timer_->start_at(get_due_time(source));
 
     unit_age_ = runtime_.now() - get_due_time(source);
