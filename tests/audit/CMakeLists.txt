@@ -26,5 +26,5 @@ add_test(NAME audit.majority_two_copies COMMAND ${run_audit} --majority --two-co
 add_test(NAME audit.shortage COMMAND ${run_audit} --shortage)
 set_tests_properties(audit.majority audit.majority_two_copies audit.shortage
                      PROPERTIES LABELS "fault_scenario;extended" PROCESSORS 4 TIMEOUT 900)
-# It measures the disk's write rate.
-set_tests_properties(audit.shortage PROPERTIES RUN_SERIAL ON)
+# It measures the disk's write rate, which is zero on a tmpfs.
+set_tests_properties(audit.shortage PROPERTIES RUN_SERIAL ON LABELS "fault_scenario;extended;disk")
