@@ -34,12 +34,13 @@ void resume_splice(ViewerPosition& position, const Generations& generations) {
   const auto may_precede_cut = [&](std::optional<SourceTime> time) {
     return time && (!bound || time <= bound);
   };
-  if (std::ranges::none_of(std::array{timestamps.frame, timestamps.packet, timestamps.caption},
-                           may_precede_cut))
+  // The bound does not cover a generation that the ingest has missed, and that the log does not continue.
+  const bool is_near_cut = position.get_next_bundle() < first_bundle + max_splice_bundle_count;
+  const std::array times{timestamps.frame, timestamps.packet, timestamps.caption};
+  if (!(is_near_cut && has_media_timestamp(timestamps)) && std::ranges::none_of(times, may_precede_cut))
     return;
   // A frame after the bound can only have come from this generation.
-  const bool has_references =
-      bound ? timestamps.frame > bound : position.get_next_bundle() >= first_bundle + max_splice_bundle_count;
+  const bool has_references = bound ? timestamps.frame > bound : !is_near_cut;
   position.get_encoder().start_splice(Splice(
       timestamps, has_references ? Splice::Decoder::has_references : Splice::Decoder::needs_references));
 }

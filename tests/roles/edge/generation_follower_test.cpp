@@ -355,6 +355,17 @@ TEST_P(TakeoverViewerTest, SpliceIsResumedAtAnotherEdge) {
   EXPECT_EQ(playback.frames, list_sequences(48, playback.packets.back() + 1));
 }
 
+TEST_P(TakeoverViewerTest, SpliceIsResumedIfAnAbandonedGenerationHasReleasedMoreThanTheCutKnows) {
+  stall_at(50);
+  take_over(second_generation, 44, 70);
+  ViewerOptions options = make_resumption(second_generation, 60);
+  options.last_timestamps = {get_scripted_time(62), get_scripted_time(64)};
+  const Playback& playback = start_playback(options);
+  simulation.run_for(400ms);
+  EXPECT_EQ(playback.frames.at(0), 63);
+  EXPECT_EQ(playback.packets.at(0), 65);
+}
+
 TEST_P(TakeoverViewerTest, SpliceOfALaggingTrackIsResumedLongAfterTheCut) {
   stall_at(50);
   take_over(second_generation, 40, 1000);
