@@ -137,3 +137,6 @@ follow the 48 nodes that became avoided and the replacements. Six of a channel's
 **What stands in the way.** The p99 from 5 to 10 s after the return was 1.68 times that before the cut, with a limit of 1.5. With the zone away and nothing being copied it is already 1.3 to 1.8 times, because the machines with an edge
 send 920 to 1,100 Mbit/s, and viewers return to their home zone only after 15 s. Their mergers could lead less, but nine in ten nodes measure at most 2 ms of network delay then, and no node reports its interface's rate. A zone's return
 also starts 600 handovers in 15 s, whose leaders fetched 5 s of history each; they now fetch 2 s, which has not run at that size.
+
+**With the active coordinator in the lost zone,** an edge ignores the mergers' answers to its lookup of a name if they have noticed the silence first, and the viewer waits 500 ms at each such edge. One of four seeds of `zone_loss_small_links` has
+a gap of 1,201 ms with such waits. Letting the edge probe the coordinator at each lookup cut the longest gap of 16 seeds of a smaller scenario from 1,119 to 704 ms. It was not kept: `PauseOfTheMachineSuspendsNothing` then failed at 1,800 ms, which was not traced.
