@@ -11,6 +11,8 @@ namespace {
 constexpr Duration repair_timeout = 600ms;
 /// For a stream without retransmissions.
 constexpr Duration reorder_timeout = 40ms;
+/// Until a sender has reacted to the feedback, and the queue of its link has drained.
+constexpr Duration congestion_duration = 400ms;
 constexpr Duration first_report_timeout = 300ms;
 constexpr size_t max_early_report_count = 4;
 /// A browser sends a keyframe only on request, and a processor or a viewer needs one to start.
@@ -142,6 +144,10 @@ void MediaReceiver::handle_tick(Instant now) {
 void MediaReceiver::flush(Instant now) { emit_frames(now + repair_timeout); }
 
 void MediaReceiver::request_packets(Stream& stream, Instant now) {
+  // Retransmissions would occupy the link for longer than `repair_timeout`, and delay the keyframe.
+  if (stream.track.source == Source::video && stream.track.has_picture_loss_indication &&
+      stream.buffer.is_congested(now))
+    stream.buffer.suspend_repairs(now + congestion_duration);
   const std::vector<uint16_t> sequences = stream.buffer.take_requests(now);
   if (!sequences.empty()) send_feedback(encode_nack(*stream.ssrc, sequences));
 }

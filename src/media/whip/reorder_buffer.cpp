@@ -19,7 +19,8 @@ void ReorderBuffer::add_packet(RtpPacket packet, Instant now) {
 
 std::optional<OrderedPacket> ReorderBuffer::take_packet(Instant now) {
   for (; !slots_.empty() && !slots_.front().packet; slots_.pop_front()) {
-    if (now - slots_.front().time < repair_timeout_) return std::nullopt;
+    const Instant time = slots_.front().time;
+    if (time >= repair_start_time_ && now - time < repair_timeout_) return std::nullopt;
     ++*first_sequence_;
     has_gap_ = true;
   }
@@ -36,11 +37,23 @@ std::vector<uint16_t> ReorderBuffer::take_requests(Instant now) {
   std::vector<uint16_t> sequences;
   for (size_t index = 0; index < slots_.size() && sequences.size() < max_request_count; ++index) {
     Slot& slot = slots_[index];
-    if (slot.packet || now < slot.request_time) continue;
+    if (slot.packet || now < slot.request_time || slot.time < repair_start_time_) continue;
     slot.request_time = now + request_interval;
     sequences.push_back(*first_sequence_ + index);
   }
   return sequences;
+}
+
+bool ReorderBuffer::is_congested(Instant now) const {
+  size_t missing_count = 0;
+  size_t gap_count = 0;
+  size_t index = 0;
+  for (; index + 1 < slots_.size() && now - slots_[index].time >= max_reorder_delay; ++index) {
+    if (slots_[index].packet) continue;
+    ++missing_count;
+    if (slots_[index + 1].packet) ++gap_count;
+  }
+  return gap_count >= min_congestion_gap_count && 2 * missing_count > index;
 }
 
 }  // namespace tracksplit::whip

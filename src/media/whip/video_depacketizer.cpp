@@ -67,6 +67,7 @@ void VideoDepacketizer::add_packet(OrderedPacket packet) {
   if (packet.packet.payload.empty()) return;
   packet.follows_gap = std::exchange(has_gap_, false);
   if (packet.follows_gap) {
+    needs_keyframe_ = true;
     packets_.clear();
   } else if (!packets_.empty() && packets_.front().packet.timestamp != packet.packet.timestamp) {
     finish_frame();
@@ -80,7 +81,6 @@ void VideoDepacketizer::add_packet(OrderedPacket packet) {
 }
 
 void VideoDepacketizer::finish_frame() {
-  needs_keyframe_ |= packets_.front().follows_gap;
   std::optional<MediaFrame> frame;
   try {
     frame = codec_ == Codec::h264 ? build_h264_frame() : build_vp8_frame();

@@ -196,6 +196,9 @@ class WhipTest(WhipFixture):
         self.watch_further(30)
         self.assertGreater(self.measure_input_mbps(), 1.5)
         self.check_output(min_frame_rate=20, max_interval_s=MAX_RECONNECT_S, timed_duration_s=60)
+        freeze_s = self.viewer.measure_max_freeze_s()
+        print(f"{self.id()}: {freeze_s=:.2f}")
+        self.assertLess(freeze_s, MAX_RECONNECT_S)
 
     def test_vp8(self) -> None:
         self.start_cluster()

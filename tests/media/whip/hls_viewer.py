@@ -14,6 +14,8 @@ VIDEO_FILTER = ("showinfo=checksum=0,crop=iw/8:ih/8:0:0,scale=2:2,signalstats,"
                 "metadata=print:key=lavfi.signalstats.YAVG")
 BEEP_PHASE_S = 0.5
 PHASE_WINDOW_S = 0.3
+# One step of the luma is 4.6 ms.
+MAX_REPEATED_PHASE_S = 0.007
 
 
 class Picture(NamedTuple):
@@ -62,9 +64,17 @@ class HlsViewer:
     def list_intervals_s(self) -> list[float]:
         return [later.time_s - earlier.time_s for earlier, later in pairwise(self.list_pictures())]
 
+    def list_new_pictures(self) -> list[Picture]:
+        """Omits the repeated pictures of a timed source, which fill a freeze."""
+        return [later for earlier, later in pairwise(self.list_pictures())
+                if abs(later.phase_s - earlier.phase_s) > MAX_REPEATED_PHASE_S]
+
+    def measure_max_freeze_s(self) -> float:
+        return max(later.time_s - earlier.time_s for earlier, later in pairwise(self.list_new_pictures()))
+
     def list_skews_s(self) -> list[float]:
         """Returns by how much each beep of a timed source follows its moment in the video."""
-        pictures = self.list_pictures()
+        pictures = self.list_new_pictures()
         times_s = [picture.time_s for picture in pictures]
         skews_s = []
         for beep_time_s in self.list_beep_times_s():

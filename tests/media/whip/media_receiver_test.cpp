@@ -27,6 +27,8 @@ struct Conditions {
   double audio_drift = 0;
   /// From the capture of a picture to its sending.
   Duration video_delay = 30ms;
+  /// Of each frame's packets, a full link passes only every Nth, and no retransmission.
+  int passed_packet_interval = 1;
   bool answers_report_requests = true;
   bool sends_reports = true;
 };
@@ -72,6 +74,7 @@ class MediaReceiverTest : public testing::Test {
   PerSource<std::map<Duration, Duration>> times;
   std::vector<Duration> audio_output_times;
   int loss_count = 0;
+  int retransmission_count = 0;
   int keyframe_request_count = 0;
 
  private:
@@ -125,11 +128,13 @@ class MediaReceiverTest : public testing::Test {
           .timestamp = get_timestamp(Source::video, capture_time),
           .ssrc = video_ssrc,
           .payload = encode_payload(index == 0 ? first_prefix : std::string(1, '\0'), capture_time)};
-      send_packet(encode_rtp_packet(history_[sequence]));
+      if (index % conditions.passed_packet_interval == 0) send_packet(encode_rtp_packet(history_[sequence]));
     }
   }
 
   void resend_packet(uint16_t sequence) {
+    ++retransmission_count;
+    if (conditions.passed_packet_interval > 1) return;
     RtpPacket packet = history_.at(sequence);
     std::string payload;
     append_big_endian(payload, sequence, 2);
@@ -237,6 +242,34 @@ TEST_F(MediaReceiverTest, RemovesAJumpOfTimestamps) {
   }
   EXPECT_LT(get_max_skew(), 15ms);
   EXPECT_LT(get_max_video_interval(), 45ms);
+}
+
+TEST_F(MediaReceiverTest, RequestsAKeyframeInsteadOfPacketsOnACongestedLink) {
+  run_for(2s);
+  retransmission_count = 0;
+  conditions.passed_packet_interval = 3;
+  run_for(350ms);
+  EXPECT_EQ(keyframe_request_count, 1);
+  EXPECT_LT(retransmission_count, 3 * packets_per_frame);
+  conditions.passed_packet_interval = 1;
+  run_for(1s);
+  EXPECT_LT(get_max_video_interval(), 1s);
+  EXPECT_GT(times.video.rbegin()->first, 3200ms);
+
+  const int previous_loss_count = loss_count;
+  conditions.loss_probability = 0.05;
+  run_for(5s);
+  EXPECT_EQ(loss_count, previous_loss_count);
+}
+
+TEST_F(MediaReceiverTest, RepairsAShortOutage) {
+  run_for(2s);
+  conditions.loss_probability = 1;
+  run_for(300ms);
+  conditions.loss_probability = 0.05;
+  run_for(2s);
+  EXPECT_EQ(loss_count, 0);
+  EXPECT_LT(get_max_video_interval(), 40ms);
 }
 
 TEST_F(MediaReceiverTest, RequestsAKeyframeAfterAnOutageThatItCannotRepair) {
