@@ -18,7 +18,8 @@ class EncoderDiagnosisTest(ClusterTestCase):
             "-f", "flv", f"rtmp://{self.cluster.get_addresses('rtmp')['ingest-0']}/live/{channel}")
 
     def test_black_picture_and_lost_uplink(self) -> None:
-        self.start_cluster()
+        # Under ThreadSanitizer, two audio processors have no capacity for a third channel.
+        self.start_cluster("--audio-processors=4")
         # The presets differ in their entropy coding.
         self.start_encoder("slate", SLATE, "veryfast")
         for preset in ("ultrafast", "veryfast"):
