@@ -98,7 +98,7 @@ export function renderDetail(detail, cluster, thumbnails) {
   const condition = cluster.channels_by_condition.late.includes(name) ? "late" : channel?.condition;
   updateChildren(getElement("detail-title"), [createText("", name, " "), ...channel ? [createBadge(condition)] : []]);
   const actions = cluster.channels_by_condition.stopped?.includes(name) ? ["Allow"]
-    : channel?.state === "live" ? ["End", "Stop"] : channel ? ["Stop"] : [];
+    : channel?.state === "live" ? [...channel.picture_size ? ["Blur"] : [], "End", "Stop"] : channel ? ["Stop"] : [];
   updateChildren(getElement("detail-actions"), actions.map((action) => createActionButton(action, name)));
   updateChildren(getElement("detail-picture"), [thumbnails.createImage(channel)].filter(Boolean));
   const summary = actions.includes("Allow") ? "An operator has stopped the channel" : "No problem found";

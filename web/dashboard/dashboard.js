@@ -1,6 +1,7 @@
 // Polls the admin API and handles the operator's input. Only the selected channel is inspected, so the page costs the
 // mergers nothing that grows with the number of channels.
 
+import { createBlurInput, readBlurInput } from "./blur_input.js";
 import { filterChannels, markLateChannels, renderChannels, renderDetail, selectPage } from "./channel_view.js";
 import { renderNodes, renderSummary } from "./cluster_view.js";
 import { renderDelays } from "./delay_view.js";
@@ -28,6 +29,10 @@ const ACTIONS = {
   Stop: { method: "DELETE", path: "channels/NAME", effect: "Viewers are cut off at once, and publishers are refused until you allow the channel again." },
   End: { method: "POST", path: "channels/NAME/end", effect: "Viewers watch the stream to its end. An encoder may start it again." },
   Allow: { method: "POST", path: "channels/NAME/allow", effect: "Publishers are accepted again." },
+  Blur: {
+    method: "PATCH", path: "channels/NAME/stages/video/parameters", createInput: createBlurInput, readInput: readBlurInput,
+    effect: "Anyone in the host's part of the picture is visible. The choice lasts until the broadcast ends, or for a show until you change it.",
+  },
   Drain: { method: "POST", path: "nodes/NAME/drain", effect: "The node moves its work elsewhere and exits." },
 };
 
@@ -193,16 +198,17 @@ function setActionPending(isPending) {
 }
 
 function confirmAction(action, name) {
-  const { method, path, effect } = ACTIONS[action];
+  const { method, path, effect, createInput, readInput } = ACTIONS[action];
   const button = getElement("confirm");
   getElement("question").textContent = `${action} ${name}?`;
   getElement("effect").textContent = effect;
+  getElement("action-input").replaceChildren(...createInput ? [createInput()] : []);
   getElement("action-error").textContent = "";
   button.textContent = action;
   const sendRequest = async () => {
     setActionPending(true);
-    const error = await callApi(path.replace("NAME", encodeURIComponent(name)), { method, timeoutMs: ACTION_TIMEOUT_MS })
-      .then(() => null, (reason) => reason);
+    const error = await callApi(path.replace("NAME", encodeURIComponent(name)),
+      { method, body: readInput?.(), timeoutMs: ACTION_TIMEOUT_MS }).then(() => null, (reason) => reason);
     scheduleRefresh(0);
     // Browsers let a repeated Escape close any dialog, so it may belong to another action by now.
     if (button.onclick !== sendRequest) return;

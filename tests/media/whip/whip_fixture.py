@@ -11,6 +11,7 @@ import time
 import unittest
 import urllib.error
 import urllib.request
+from collections.abc import Sequence
 from pathlib import Path
 
 from browsers import Chromium, wait_for_page
@@ -86,9 +87,9 @@ class WhipFixture(unittest.TestCase):
         return link
 
     def open_page(self, *scripts: str, query: str = "channel=show",
-                  has_detailed_camera: bool = False) -> None:
+                  has_detailed_camera: bool = False, device_flags: Sequence[str] = ()) -> None:
         flags = ["--use-fake-device-for-media-stream=fps=30", "--use-fake-ui-for-media-stream",
-                 "--autoplay-policy=no-user-gesture-required", "--ignore-certificate-errors"]
+                 "--autoplay-policy=no-user-gesture-required", "--ignore-certificate-errors", *device_flags]
         if self.uses_loopback:
             flags.append("--allow-loopback-in-peer-connection")
         if has_detailed_camera:
