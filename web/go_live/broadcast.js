@@ -71,6 +71,7 @@ export class Broadcast {
         this.#feedback = { byteCount: statistics.receivedByteCount, time: now };
       if (session && statistics && !session.isClosed && now - this.#feedback.time < SILENCE_TIMEOUT_MS) {
         this.#cancelAttempts();
+        session.adaptPictureSize(statistics, now);
         if (now - this.#lastReport.time >= STATE_INTERVAL_MS) this.#reportSession(session, statistics, now);
       } else {
         this.#advanceAttempts(now);

@@ -1,5 +1,7 @@
 // One WHIP session (RFC 9725): a peer connection to one ingest.
 
+import { EncoderScaler } from './encoder_scaler.js';
+
 const MAX_VIDEO_BPS = 2_500_000;
 // The browser's default of 300 kbit/s would delay the first 720p keyframe by a second.
 const START_KBPS = 1200;
@@ -13,6 +15,7 @@ const FULL_SIZE_START_MS = 2000;
  * @property {number} width
  * @property {number} height
  * @property {number} framesPerSecond
+ * @property {import('./encoder_scaler.js').EncoderTotals} encoder
  */
 
 export class RefusalError extends Error {
@@ -38,6 +41,7 @@ function addStartBitrate(sdp) {
 export class WhipSession {
   #connection = new RTCPeerConnection({ bundlePolicy: 'max-bundle' });
   #cancellation = new AbortController();
+  #scaler = new EncoderScaler();
   #onAlternates;
   /** @type {URL | undefined} */
   #resourceUrl;
@@ -84,17 +88,27 @@ export class WhipSession {
 
   /** @returns {Promise<SessionStatistics>} */
   async readStatistics() {
-    const statistics = { receivedByteCount: 0, sentByteCount: 0, width: 0, height: 0, framesPerSecond: 0 };
+    const encoder = { capturedCount: 0, encodedCount: 0, encodeTimeMs: 0 };
+    const statistics = { receivedByteCount: 0, sentByteCount: 0, width: 0, height: 0, framesPerSecond: 0, encoder };
     (await this.#connection.getStats()).forEach((entry) => {
       if (entry.type === 'candidate-pair') statistics.receivedByteCount += entry.bytesReceived ?? 0;
+      if (entry.type === 'media-source' && entry.kind === 'video') encoder.capturedCount = entry.frames ?? 0;
       if (entry.type !== 'outbound-rtp') return;
       statistics.sentByteCount += entry.bytesSent;
       if (entry.kind !== 'video') return;
       statistics.width = entry.frameWidth ?? 0;
       statistics.height = entry.frameHeight ?? 0;
       statistics.framesPerSecond = entry.framesPerSecond ?? 0;
+      encoder.encodedCount = entry.framesEncoded ?? 0;
+      encoder.encodeTimeMs = 1000 * (entry.totalEncodeTime ?? 0);
     });
     return statistics;
+  }
+
+  /** @param {SessionStatistics} statistics @param {number} now */
+  adaptPictureSize({ encoder }, now) {
+    const scale = this.#scaler.updateScale(encoder, now);
+    if (scale) this.#changeVideoParameters(({ encodings }) => { encodings[0].scaleResolutionDownBy = scale; });
   }
 
   /** Returns whether the session waits as the backup of another encoder. */
@@ -128,10 +142,18 @@ export class WhipSession {
     return response;
   }
 
-  /** A browser that lacks this setting keeps its default. @param {RTCDegradationPreference} degradationPreference */
-  async #setDegradation(degradationPreference) {
+  /** @param {RTCDegradationPreference} preference */
+  #setDegradation(preference) {
+    return this.#changeVideoParameters((parameters) => { parameters.degradationPreference = preference; });
+  }
+
+  /** A browser that lacks a setting keeps its default. @param {(parameters: RTCRtpSendParameters) => void} change */
+  async #changeVideoParameters(change) {
     const sender = this.#connection.getSenders().find(({ track }) => track?.kind === 'video');
-    await sender?.setParameters({ ...sender.getParameters(), degradationPreference }).catch(() => {});
+    if (!sender) return;
+    const parameters = sender.getParameters();
+    change(parameters);
+    await sender.setParameters(parameters).catch(() => {});
   }
 
   #waitUntilConnected() {

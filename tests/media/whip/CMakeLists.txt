@@ -1,4 +1,5 @@
 add_component_test(whip tracksplit_whip tracksplit_test_clip)
+add_test(NAME whip.encoder_scaler COMMAND node --test ${CMAKE_CURRENT_SOURCE_DIR}/encoder_scaler_test.mjs)
 
 # Debian's ffmpeg has no WHIP muxer: micromamba create -p DIRECTORY -c conda-forge 'ffmpeg>=8'
 set(TRACKSPLIT_WHIP_FFMPEG "" CACHE FILEPATH "ffmpeg 8 or later, which enables further tests of WHIP")
@@ -13,4 +14,7 @@ foreach(name IN LISTS names)
   set_tests_properties(whip.end_to_end.${name} PROPERTIES LABELS "fault_scenario;extended" PROCESSORS 4 TIMEOUT 900
     ENVIRONMENT "PYTHONPATH=${PROJECT_SOURCE_DIR}/tools/player_bench;WHIP_FFMPEG=${TRACKSPLIT_WHIP_FFMPEG}")
 endforeach()
+add_test(NAME whip.host_show COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/host_show_test.py $<TARGET_FILE:tracksplit>)
+set_tests_properties(whip.host_show PROPERTIES LABELS "fault_scenario;extended" PROCESSORS 4 TIMEOUT 600
+                     ENVIRONMENT "PYTHONPATH=${PROJECT_SOURCE_DIR}/tools/player_bench")
 set_tests_properties(whip.end_to_end.brief_show PROPERTIES LABELS fault_scenario TIMEOUT 300)
