@@ -12,8 +12,12 @@
 
     const [camera] = (await openDevices({ video })).getVideoTracks();
     const generator = new MediaStreamTrackGenerator({ kind: 'video' });
+    let minAgeMs = Infinity;
     const addPatch = async (frame, controller) => {
-      const luma = 16 + 219 * (audioContext.currentTime % 1);
+      // The patch shows the time of the capture, although a busy browser calls this function late.
+      const ageMs = performance.now() - frame.timestamp / 1000;
+      minAgeMs = Math.min(minAgeMs, ageMs);
+      const luma = 16 + 219 * ((audioContext.currentTime + 1 - (ageMs - minAgeMs) / 1000) % 1);
       const { codedWidth, codedHeight, format } = frame;
       const planes = new Uint8Array(frame.allocationSize());
       await frame.copyTo(planes);
