@@ -17,6 +17,8 @@ class BitReader {
     }
   }
 
+  const std::vector<uint8_t>& get_bytes() const { return bytes_; }
+  size_t get_bit_index() const { return bit_index_; }
   bool is_past_end() const { return bit_index_ > 8 * bytes_.size(); }
 
   int64_t read_bits(int bit_count) {

@@ -22,10 +22,13 @@ class NalWriter {
   void write_bits(uint64_t value, int bit_count) {
     while (bit_count-- > 0) {
       byte_ = byte_ << 1 | (value >> bit_count & 1);
-      if (++bit_index_ % 8 != 0) continue;
-      if (byte_ <= 3 && output_.ends_with(long_start_code.substr(0, 2))) output_ += '\3';
-      output_ += static_cast<char>(byte_);
+      if (++bit_index_ % 8 == 0) write_byte(byte_);
     }
+  }
+  /// The writer must be at a byte boundary.
+  void write_byte(uint8_t byte) {
+    if (byte <= 3 && output_.ends_with(long_start_code.substr(0, 2))) output_ += '\3';
+    output_ += static_cast<char>(byte);
   }
   /// Exp-Golomb codes. Zero has the same code as a signed value.
   void write_codes(std::initializer_list<uint64_t> values) {

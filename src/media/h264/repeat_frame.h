@@ -28,10 +28,16 @@ struct RepeatContext {
   FrameHeader last_shown;
   /// The reference frame whose picture is repeated.
   FrameHeader source;
+  /// The repeat frame takes a frame_num, so later frames need `shift_frame_number`.
+  bool is_reference = false;
 };
 
-/// Returns a P-frame of about 20 bytes in Annex B that skips every macroblock, and so repeats a picture. It
-/// is not a reference frame, so the frames after it decode as they would without it.
+/// Returns a P-frame of about 20 bytes in Annex B that skips every macroblock, and so repeats a picture.
+/// Unless it is a reference frame, the frames after it decode as they would without it.
 std::string build_repeat_frame(const SequenceParameters& parameters, const RepeatContext& context);
+
+/// Returns `frame`, in Annex B, with `offset` added to the frame_num of each slice that is not IDR.
+std::string shift_frame_number(const SequenceParameters& parameters, std::span<const uint8_t> frame,
+                               int64_t offset);
 
 }  // namespace tracksplit::h264

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/core/bytes.h"
 #include "media/h264/bit_rate.h"
 
 namespace tracksplit {
@@ -17,9 +18,10 @@ constexpr int max_thread_count = 16;
 constexpr double max_frame_rate_ratio = 1.15;
 constexpr int microseconds_per_second = 1'000'000;
 /// Every preset but ultrafast has CABAC, deblocking and the 8x8 transform. They give ultrafast most of
-/// superfast's quality (journal/media-stage-cost.md), and every preset the High profile.
+/// superfast's quality (journal/media-stage-cost.md), and every preset the High profile. With one
+/// reference, a repeat frame can take the place of the picture that it repeats.
 constexpr const char* x264_parameters =
-    "keyint=infinite:scenecut=0:stitchable=1:cabac=1:deblock=0,0:8x8dct=1";
+    "keyint=infinite:scenecut=0:stitchable=1:cabac=1:deblock=0,0:8x8dct=1:ref=1";
 
 }  // namespace
 
@@ -31,7 +33,7 @@ H264Encoder::H264Encoder(StageParameters& parameters)
           .thread_count = parameters.take_integer("encoder_thread_count", 0, 0, max_thread_count)} {}
 
 void H264Encoder::encode_picture(const AVFrame& picture, int frame_rate,
-                                 const std::function<void(const AVPacket&)>& on_packet) {
+                                 const std::function<void(std::span<const uint8_t>, bool)>& on_frame) {
   const bool has_new_frame_rate =
       picture.pict_type == AV_PICTURE_TYPE_I &&
       std::max(frame_rate, frame_rate_) > max_frame_rate_ratio * std::min(frame_rate, frame_rate_);
@@ -43,10 +45,20 @@ void H264Encoder::encode_picture(const AVFrame& picture, int frame_rate,
   int packet_count = 0;
   encode_frame(*encoder_, picture, [&](const AVPacket& packet) {
     ++packet_count;
-    const std::span<const uint8_t> frame(packet.data, packet.size);
-    if ((packet.flags & AV_PKT_FLAG_KEY) != 0) sequence_parameters_ = h264::parse_sequence_parameters(frame);
+    std::span<const uint8_t> frame(packet.data, packet.size);
+    const bool is_keyframe = (packet.flags & AV_PKT_FLAG_KEY) != 0;
+    if (is_keyframe) {
+      sequence_parameters_ = h264::parse_sequence_parameters(frame);
+      repeat_count_ = 0;
+    }
+    Bytes shifted_frame;
+    if (repeat_count_ > 0) {
+      shifted_frame =
+          Bytes::copy_from(h264::shift_frame_number(sequence_parameters_.value(), frame, repeat_count_));
+      frame = shifted_frame;
+    }
     last_header_ = h264::parse_frame_header(sequence_parameters_.value(), frame);
-    on_packet(packet);
+    on_frame(frame, is_keyframe);
   });
   if (packet_count != 1) {
     throw std::runtime_error(
@@ -54,9 +66,16 @@ void H264Encoder::encode_picture(const AVFrame& picture, int frame_rate,
   }
 }
 
-std::string H264Encoder::build_repeat_frame() const {
+// With x264's pic_order_cnt_type of 2, H.264 forbids consecutive non-reference frames.
+std::string H264Encoder::build_repeat_frame() {
   if (!sequence_parameters_ || !last_header_) return {};
-  return h264::build_repeat_frame(*sequence_parameters_, {*last_header_, *last_header_, *last_header_});
+  std::string frame = h264::build_repeat_frame(*sequence_parameters_, {.last_reference = *last_header_,
+                                                                       .last_shown = *last_header_,
+                                                                       .source = *last_header_,
+                                                                       .is_reference = true});
+  last_header_ = h264::parse_frame_header(*sequence_parameters_, Bytes::copy_from(frame));
+  ++repeat_count_;
+  return frame;
 }
 
 void H264Encoder::configure_encoder(AVCodecContext& encoder) const {

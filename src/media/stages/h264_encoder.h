@@ -25,12 +25,12 @@ class H264Encoder {
 
   const Options& get_options() const { return options_; }
 
-  /// `picture` is YUV420P with `pts` in microseconds. Calls `on_packet` exactly once.
+  /// `picture` is YUV420P with `pts` in microseconds. Calls `on_frame` exactly once.
   void encode_picture(const AVFrame& picture, int frame_rate,
-                      const std::function<void(const AVPacket&)>& on_packet);
-  /// Returns a frame that shows the last picture again, at almost no cost. Nothing refers to it, so the
-  /// encoder's later frames stay valid. Empty before the first picture.
-  std::string build_repeat_frame() const;
+                      const std::function<void(std::span<const uint8_t> frame, bool is_keyframe)>& on_frame);
+  /// Returns a frame that shows the last picture again, at almost no cost. The later frames depend on it.
+  /// Empty before the first picture.
+  std::string build_repeat_frame();
 
  private:
   void configure_encoder(AVCodecContext& encoder) const;
@@ -39,6 +39,8 @@ class H264Encoder {
   PictureDescription description_;
   std::optional<h264::SequenceParameters> sequence_parameters_;
   std::optional<h264::FrameHeader> last_header_;
+  /// Since the last IDR frame. x264 does not know of them.
+  int64_t repeat_count_ = 0;
   int frame_rate_ = 0;
   FfmpegPointer<AVCodecContext> encoder_;
 };

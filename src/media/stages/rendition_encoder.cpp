@@ -84,9 +84,9 @@ RenditionEncoder::Result RenditionEncoder::encode_picture(AVFrame& picture, int 
   auto lower_payload =
       std::async(std::launch::async, [&] { return encode_lower_renditions(picture, frame_rate); });
   Result result;
-  best_encoder_.encode_picture(picture, frame_rate, [&](const AVPacket& packet) {
-    result.payload.assign(reinterpret_cast<const char*>(packet.data), packet.size);
-    result.is_keyframe = (packet.flags & AV_PKT_FLAG_KEY) != 0;
+  best_encoder_.encode_picture(picture, frame_rate, [&](std::span<const uint8_t> frame, bool is_keyframe) {
+    result.payload.assign(reinterpret_cast<const char*>(frame.data()), frame.size());
+    result.is_keyframe = is_keyframe;
   });
   is_blank_ = (result.is_keyframe || is_blank_) && is_blank(picture);
   if (is_blank_) h264::mark_blank_picture(result.payload);
@@ -94,7 +94,7 @@ RenditionEncoder::Result RenditionEncoder::encode_picture(AVFrame& picture, int 
   return result;
 }
 
-std::string RenditionEncoder::build_repeat_frame() const {
+std::string RenditionEncoder::build_repeat_frame() {
   const auto renditions = std::span(lower_renditions).last(lower_encoders_.size());
   std::string payload = best_encoder_.build_repeat_frame();
   RenditionIndex payload_index = 0;
@@ -126,9 +126,10 @@ std::string RenditionEncoder::encode_lower_renditions(const AVFrame& picture, in
       if (reduced->pict_type == AV_PICTURE_TYPE_I) lowest_keyframe_time_ = time;
       attach_texts(*reduced);
     }
-    lower_encoders_[index].encode_picture(*reduced, frame_rate, [&](const AVPacket& packet) {
-      h264::append_rendition(payload, ++payload_index, {packet.data, static_cast<size_t>(packet.size)});
-    });
+    lower_encoders_[index].encode_picture(*reduced, frame_rate,
+                                          [&](std::span<const uint8_t> frame, bool /*is_keyframe*/) {
+                                            h264::append_rendition(payload, ++payload_index, frame);
+                                          });
   }
   return payload;
 }

@@ -20,7 +20,7 @@ class RenditionEncoder {
   /// The arguments are those of H264Encoder::encode_picture.
   Result encode_picture(AVFrame& picture, int frame_rate);
   /// Returns the payload that repeats the last picture in each of its renditions.
-  std::string build_repeat_frame() const;
+  std::string build_repeat_frame();
 
  private:
   std::string encode_lower_renditions(const AVFrame& picture, int frame_rate);

@@ -121,15 +121,14 @@ void VideoConverter::encode_picture(Duration time, Content content) {
     StageParameters parameters(nlohmann::json{{"max_kbps", std::min(settings_.max_kbps, max_kbps)}});
     encoder_.emplace(parameters);
   }
-  encoder_->encode_picture(
-      picture, static_cast<int>(std::max<int64_t>(1s / settings_.frame_interval, 1)),
-      [&](const AVPacket& packet) {
-        result_.frames.push_back({.is_keyframe = (packet.flags & AV_PKT_FLAG_KEY) != 0,
-                                  .is_repeated = content == Content::substitute,
-                                  .decode_time = time,
-                                  .payload = Bytes::copy_from(ByteSpan(packet.data, packet.size)),
-                                  .picture_size = get_picture_size(picture)});
-      });
+  encoder_->encode_picture(picture, static_cast<int>(std::max<int64_t>(1s / settings_.frame_interval, 1)),
+                           [&](ByteSpan frame, bool is_idr) {
+                             result_.frames.push_back({.is_keyframe = is_idr,
+                                                       .is_repeated = content == Content::substitute,
+                                                       .decode_time = time,
+                                                       .payload = Bytes::copy_from(frame),
+                                                       .picture_size = get_picture_size(picture)});
+                           });
 }
 
 }  // namespace tracksplit
