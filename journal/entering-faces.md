@@ -31,11 +31,12 @@ One 720p30 channel whose stage needed 1.2 cores on a busy machine, with both vid
 | A quarter | Not run | 68% | |
 
 The first version encoded the previous picture again. I expected that to be nearly free, but three encoders and the scaling took 45% of a processed frame.
-A shed frame is now a non-reference frame that skips every macroblock, so only decoding remains, which is 10%. Lowering the size was not built: it restarts
+A shed frame is now a frame that skips every macroblock, so only decoding remains, which is 10%. Lowering the size was not built: it restarts
 the encoders, changes the HLS header, and saves no decoding either.
 
-x264 derives the picture order from `frame_num`, for which H.264 does not allow two non-reference frames in a row. FFmpeg, Chromium and Firefox decode them; a hardware
-decoder was not tried.
+x264 derives the picture order from `frame_num`, for which H.264 does not allow two non-reference frames in a row. The first repeat frames broke that rule. They are now
+reference frames, and the encoder adds their count to the `frame_num` of its later slices. That needs a single reference picture, which the presets from `faster` on would exceed.
+x264 writes explicit picture orders only with B-frames or interlacing, and a keyframe after each repeat would cost the CPU time that is missing.
 
 The stage estimates its lag from its own clock, and resets it whenever its input is empty. One stall counts for at most a fifth of the threshold, so that a
 brief pause of the machine costs no picture.

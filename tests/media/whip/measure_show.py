@@ -15,7 +15,7 @@ from pathlib import Path
 from browsers import Chromium, wait_for_page
 from host_show import make_device_flags
 from lossy_link import enter_network_namespace
-from whip_fixture import OUTPUT_DIRECTORY, WITHOUT_H264_SCRIPT, WhipFixture, list_encoding_arguments
+from whip_fixture import DETAIL, OUTPUT_DIRECTORY, WITHOUT_H264_SCRIPT, WhipFixture, list_encoding_arguments
 
 CPU_INTERVAL_S = 24
 # Linux's encoding of a process's CPU clock, as clock_getcpuclockid returns it.
@@ -66,6 +66,7 @@ class ShowMeasurement(WhipFixture):
         # The translators start with the first sentence.
         time.sleep(10)
         print(f"{self.id()}: {live_s=:.2f} {first_picture_s=:.2f} cores={self.measure_cores()}")
+        print(f"{self.id()}: sender: {self.browser.evaluate_expression(DETAIL)}")
         if OUTPUT_DIRECTORY:
             Path(OUTPUT_DIRECTORY, "viewer.png").write_bytes(viewer.take_screenshot())
 
