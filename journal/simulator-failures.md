@@ -17,7 +17,4 @@ for as long as the slow disk takes. Two unsynced voters still cause a cut.
 
 A wrong guess: the 74 takeovers of `shortages_and_faults` seed 215 were blamed on the shortage. All had the cause `no_majority` or `failed_takeover`, and the run fails a merger several times a second.
 
-## What remains
-
-- `PublishSeal` is not confirmed. If it is lost and its ingest fails, replaced mergers can still acknowledge the session. Waiting for a confirmation would add the publisher's round trip to each takeover. The first test of this killed the ingest while the message could be in flight, and failed with 20 of 80 seeds.
-- The first acknowledgement does not wait until the coordinators have stored `timeline_limit`. Without that limit, a takeover with an empty log cannot tell that the broadcast had units. Waiting would make each start depend on another write to etcd.
+[The next round](simulator-stalls.md) traced the rarer failures.
