@@ -164,6 +164,18 @@ delay is the server's alone; Tracksplit's includes ingest, replication, processi
 Coalesced, that is 3.8 times SRS, or 2.9 times without the client's part. At low latency it is 1.6 times at half the delay,
 short of twice; pairs give 2.8 times, at 43 ms. Viewers per core are extrapolated from utilization.
 
+Again at b45e8bc6, in three alternating rounds at a load average of 85, without steal. SRS had `min_latency on`, `tcp_nodelay on`, `mw_latency 0`, `mw_msgs 0`, `gop_cache off` and `mr off`, and was built with `-O2`.
+Tracksplit ran a scenario of one synthetic channel with `pinned_cores.edge = 1` for the second row, and the real clip of `compare_whep.py` for the last. Its delay includes all hops.
+
+| Server | Viewers | Viewers per core | p99, ms |
+| --- | --- | --- | --- |
+| SRS 8.0.99 RTMP | 1,000 | 2,635; 2,573; 2,432 | 24; 23; 35 |
+| Tracksplit, native, no TLS | 1,004 | 4,049; 4,118; 4,667 | 14; 14; 13 |
+| MediaMTX 1.17.1 WHEP, video only | 150 | 300; 319; 357 | 25; 22; 20 after the first viewer |
+| Tracksplit, WebSocket over TLS | 1,000 | 3,333; 3,333; 3,226 | 17; 26; 25 after the first viewer |
+
+That is 1.7 times SRS, still short of twice. MediaMTX closed the RTMP viewers of the tool that measured SRS, probably because they connect before the publisher, so it has no RTMP row.
+
 ## Failures
 
 - At a write interval of 250 ms, viewers' fixed idle timeout of 400 ms left 130 ms of slack. One slow iteration made

@@ -605,7 +605,7 @@ These changes ran together, so the table cannot say what each gains; their own e
 
 ## Sixth run: 81031fae, with subscriptions by name and relief during an outage
 
-**`peak_replacement`: one violation.** The most watched channel stalled for 2,084 ms at 25 s, in the warm-up, while its audience joined. Release 0.4.0 had its longest gap at that moment too, and it is still not traced.
+**`peak_replacement`: one violation.** The most watched channel stalled for 2,084 ms at 25 s, in the warm-up, while its audience joined. It was one viewer's join on a congested load machine: each redirect closed its hedges and began a new handshake.
 After the warm-up the longest gap was 852 ms, 371 ms above the bare chain's longest delay. No unit fell back, the worst channel's p99 was 1,608 ms, and the audit found two synced payloads for all 19,202,269 acknowledged units.
 
 | Delay, ms | p50 / p99 / p99.9 | Longest |
@@ -681,6 +681,121 @@ The last ones were on machines with 1 to 2.2 cores stolen. One load machine had 
 | 85 | 361,610 | 33 | 236 | 3,545 | 16 / 228 / 1,522 | 441 / 979 / 1,397 | 86,818 / 136,801 / 185,445 |
 | 90 | 359,080 | 30 | 149 | 1,519 | 14 / 146 / 1,534 |  |  |
 | 95 | 15,496 | 72 | 129 | 2,365 | 14 / 821 / 986 |  |  |
+
+## Seventh run: c475eef2, without history copies in an outage, and with quick hedges
+
+The tunnels of two machines reached only some of the others during both runs, so these had two further, partial failures.
+
+**`peak_zone_loss`: 36 stalls in three channels, and no suspension.** Fallback was 0.002%. The zone was cut off from 56 to 81 s.
+
+| Delay, ms | p50 / p99 / p99.9 | Longest |
+| --- | --- | --- |
+| Tracksplit, beyond the stages' work | 30 / 193 / 620 | Gap 5,257 |
+| The limit: 5 bare hops | 14 / 70 / 126 | 468 |
+| The limit: 8 bare hops | 22 / 93 / 160 | 542 |
+
+| Phase | Half / 90% / last |
+| --- | --- |
+| Registration of 597 nodes after their start, s | 1.4 / 1.5 / 1.5 |
+| Each load generator's p99.9, ms | 584 / 727 / 3,584 |
+| Each load generator's longest gap, ms | 874 / 1,183 / 5,257 |
+
+| Hop of a frame, ms | p50 / p90 / p99 | Mean in the slowest 1% | Their worst hop: with a paused machine; otherwise |
+| --- | --- | --- | --- |
+| Load generator | 0.1 / 0.7 / 4.5 | 1.7 | 0; 1 |
+| Publisher to ingest | 2.7 / 7.2 / 19.7 | 12.4 | 0; 7 |
+| Ingest to leader | 2.4 / 6.8 / 19.4 | 26.4 | 0; 14 |
+| Leader to processor | 2.0 / 6.5 / 21.4 | 36.0 | 0; 13 |
+| Video stage, with its work | 158.3 / 164.4 / 166.0 | 159.7 | 0; 1 |
+| Processor to leader | 2.4 / 8.5 / 28.5 | 49.9 | 0; 23 |
+| Waiting for audio, with its work | 0.0 / 0.0 / 0.1 | 0.5 | 0; 0 |
+| Commit: to a follower's disk and back | 7.9 / 20.9 / 63.2 | 120.5 | 0; 78 |
+| Leader to edge, with relays | 2.2 / 7.7 / 24.1 | 27.5 | 0; 12 |
+| Edge to viewer | 2.2 / 7.5 / 28.9 | 51.0 | 0; 11 |
+
+| From, s | Frames a second | Median over generators and 100 ms: p50 | p99 | Longest, ms | 5 bare hops: p50 / p99 / longest | Machines (half / 90% / largest): Mbit/s | TCP segments a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 | 25,173 | 15 | 25 | 428 | 7 / 49 / 7,474 |  |  |
+| 5 | 84,951 | 17 | 35 | 414 | 8 / 39 / 2,791 |  |  |
+| 10 | 144,463 | 19 | 47 | 402 | 9 / 46 / 124 |  |  |
+| 15 | 204,324 | 21 | 56 | 424 | 10 / 50 / 266 |  |  |
+| 20 | 260,043 | 22 | 61 | 510 | 10 / 48 / 270 |  |  |
+| 25 | 349,298 | 23 | 62 | 466 | 11 / 53 / 262 |  |  |
+| 30 | 359,998 | 23 | 63 | 335 | 11 / 46 / 162 | 433 / 631 / 729 | 66,314 / 90,597 / 103,938 |
+| 35 | 359,968 | 22 | 63 | 278 | 11 / 48 / 148 | 426 / 617 / 733 | 65,895 / 89,277 / 102,534 |
+| 40 | 360,010 | 22 | 71 | 312 | 11 / 55 / 128 | 444 / 625 / 730 | 66,925 / 89,992 / 102,606 |
+| 45 | 360,069 | 22 | 64 | 282 | 11 / 51 / 259 | 442 / 620 / 731 | 65,128 / 88,554 / 102,757 |
+| 50 | 360,074 | 21 | 75 | 298 | 11 / 55 / 155 | 447 / 629 / 738 | 66,369 / 89,450 / 103,114 |
+| 55 | 358,265 | 41 | 241 | 2,081 | 17 / 80 / 199 | 367 / 813 / 969 | 72,020 / 120,931 / 143,201 |
+| 60 | 360,709 | 36 | 101 | 5,247 | 16 / 63 / 131 | 384 / 921 / 1,116 | 74,408 / 135,855 / 161,421 |
+| 65 | 360,041 | 36 | 118 | 495 | 16 / 78 / 178 | 385 / 913 / 1,104 | 73,010 / 130,064 / 156,561 |
+| 70 | 360,337 | 32 | 84 | 324 | 14 / 60 / 153 | 383 / 924 / 1,105 | 71,085 / 128,783 / 154,420 |
+| 75 | 360,197 | 31 | 95 | 282 | 15 / 63 / 148 | 384 / 922 / 1,093 | 71,699 / 129,396 / 152,984 |
+| 80 | 358,462 | 43 | 148 | 918 | 20 / 112 / 468 | 393 / 943 / 1,128 | 80,752 / 137,704 / 169,797 |
+| 85 | 360,938 | 35 | 116 | 792 | 18 / 82 / 237 | 375 / 907 / 1,086 | 76,723 / 131,030 / 162,392 |
+| 90 | 360,438 | 30 | 84 | 629 | 16 / 68 / 165 |  |  |
+| 95 | 13,493 | 29 | 70 | 228 | 15 / 71 / 95 |  |  |
+
+| From, s | Input, Gbit/s | To processors, Gbit/s | Results, Gbit/s | Appends, Gbit/s | History, Gbit/s | To edges, Gbit/s | Elections | Substitutions | Hedges | Moved tracks | Off avoided nodes | For locality | For balance | Admitted viewers | Subscriptions | At its end (half / 90% / largest): viewers of an edge | Leaderships of a merger | Network delay, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 30 | 5.2 | 8.4 | 8.1 | 11.7 | 0.2 | 8.6 | 4 | 2,911 | 117 | 86 | 73 | 13 | 0 | 199 | 33 | 116 / 136 / 154 | 8 / 9 / 12 | 0 / 1 / 18 |
+| 35 | 5.2 | 8.4 | 8.1 | 11.6 | 0.2 | 8.3 | 18 | 2,790 | 45 | 39 | 0 | 39 | 0 | 143 | 69 | 116 / 137 / 154 | 8 / 9 / 12 | 0 / 0 / 5 |
+| 40 | 5.2 | 8.4 | 8.1 | 11.8 | 0.1 | 8.3 | 11 | 2,871 | 187 | 28 | 0 | 25 | 3 | 76 | 29 | 116 / 137 / 158 | 8 / 9 / 12 | 0 / 1 / 12 |
+| 45 | 5.2 | 8.3 | 8.1 | 11.7 | 0.2 | 8.1 | 12 | 2,641 | 65 | 138 | 0 | 12 | 126 | 16 | 25 | 116 / 137 / 158 | 8 / 9 / 10 | 0 / 1 / 15 |
+| 50 | 5.2 | 8.4 | 8.1 | 11.7 | 0.2 | 8.1 | 5 | 2,395 | 114 | 2 | 0 | 2 | 0 | 15 | 21 | 116 / 139 / 158 | 8 / 9 / 10 | 0 / 0 / 7 |
+| 55 | 5.3 | 8.8 | 7.7 | 11.7 | 2.5 | 9.9 | 831 | 3,973 | 5,067 | 143 | 124 | 2 | 24 | 4,600 | 5,136 | 175 / 206 / 239 | 12 / 14 / 16 | 0 / 2 / 9 |
+| 60 | 5.2 | 8.0 | 7.6 | 11.2 | 0.1 | 10.4 | 28 | 2,276 | 106 | 19 | 15 | 4 | 0 | 8 | 114 | 174 / 206 / 239 | 12 / 14 / 21 | 0 / 2 / 15 |
+| 65 | 5.2 | 8.2 | 7.8 | 11.2 | 0.0 | 10.1 | 31 | 2,972 | 295 | 0 | 0 | 0 | 0 | 4 | 95 | 174 / 206 / 239 | 12 / 14 / 18 | 0 / 2 / 18 |
+| 70 | 5.2 | 8.1 | 7.8 | 11.2 | 0.0 | 10.1 | 7 | 2,593 | 91 | 0 | 0 | 0 | 0 | 12 | 31 | 174 / 207 / 239 | 12 / 14 / 18 | 0 / 1 / 24 |
+| 75 | 5.2 | 8.1 | 7.8 | 11.2 | 0.0 | 10.0 | 15 | 2,542 | 122 | 0 | 0 | 0 | 0 | 2 | 43 | 174 / 207 / 239 | 12 / 14 / 16 | 0 / 1 / 8 |
+| 80 | 5.2 | 8.0 | 7.6 | 11.8 | 0.8 | 10.1 | 101 | 4,729 | 416 | 2 | 0 | 2 | 0 | 17 | 210 | 175 / 207 / 239 | 11 / 13 / 14 | 0 / 2 / 35 |
+| 85 | 5.2 | 8.0 | 7.5 | 12.3 | 1.8 | 10.1 | 305 | 3,500 | 83 | 185 | 0 | 199 | 0 | 22 | 475 | 174 / 204 / 239 | 9 / 11 / 12 | 0 / 2 / 39 |
+| 90 | 5.2 | 8.1 | 7.8 | 12.0 | 2.7 | 10.1 | 195 | 4,930 | 68 | 281 | 0 | 270 | 2 | 4 | 306 | 172 / 204 / 239 | 8 / 10 / 11 | 0 / 1 / 22 |
+
+The p99 was 66 ms before the cut, and 111 ms from 5 to 10 s after the return: 1.68 times as much, with a limit of 1.5. [Zone recovery](zone-recovery.md) has each change's gain, and the three channels.
+
+**`peak_replacement`: 36 stalls, all on one load machine.** Only 82 of the 112 load generators reported, because the others waited for the audit's traces of a broken machine. The audit found two synced payloads for their 14.4 million units.
+
+| Delay, ms | p50 / p99 / p99.9 | Longest |
+| --- | --- | --- |
+| Tracksplit, beyond the stages' work | 21 / 103 / 404 | Gap 2,816 |
+| The limit: 5 bare hops | 10 / 70 / 254 | 1,216 |
+| The limit: 8 bare hops | 17 / 80 / 213 | 659 |
+
+| Phase | Half / 90% / last |
+| --- | --- |
+| Registration of 597 nodes after their start, s | 1.1 / 1.1 / 155.1 |
+| Each load generator's p99.9, ms | 177 / 374 / 2,529 |
+| Each load generator's longest gap, ms | 331 / 478 / 2,816 |
+
+| Hop of a frame, ms | p50 / p90 / p99 | Mean in the slowest 1% | Their worst hop: with a paused machine; otherwise |
+| --- | --- | --- | --- |
+| Load generator | 0.1 / 0.5 / 4.3 | 4.8 | 0; 1 |
+| Publisher to ingest | 1.8 / 4.7 / 16.5 | 21.3 | 0; 15 |
+| Ingest to leader | 1.7 / 4.2 / 12.0 | 11.0 | 0; 19 |
+| Leader to processor | 1.4 / 3.7 / 11.0 | 7.8 | 0; 7 |
+| Video stage, with its work | 158.3 / 164.3 / 165.8 | 158.5 | 0; 0 |
+| Processor to leader | 1.7 / 4.8 / 15.6 | 15.3 | 0; 19 |
+| Waiting for audio, with its work | 0.0 / 0.0 / 0.1 | 0.0 | 0; 0 |
+| Commit: to a follower's disk and back | 6.2 / 14.9 / 42.2 | 33.0 | 0; 75 |
+| Leader to edge, with relays | 1.6 / 4.2 / 13.5 | 25.3 | 0; 30 |
+| Edge to viewer | 1.7 / 5.2 / 35.5 | 113.6 | 4; 159 |
+
+| Role | Processes | Cores | Main thread, % (half / 90% / largest): computing | In the kernel, mostly sending | Waiting for a core | Waiting for input | Disk writes, Gbit/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| audio | 122 | 10.4 | 7 / 8 / 11 | 2 / 4 / 5 | 1 / 5 / 9 | 90 / 92 / 94 | 0.0 |
+| audit | 238 | 2.4 | 1 / 1 / 1 | 0 / 0 / 1 | 0 / 1 / 2 | 99 / 99 / 100 | 0.1 |
+| coordinator | 3 | 0.5 | 11 / 12 / 12 | 7 / 8 / 8 | 4 / 9 / 9 | 79 / 85 / 85 | 0.0 |
+| edge | 102 | 11.3 | 5 / 7 / 8 | 6 / 7 / 9 | 2 / 5 / 9 | 87 / 92 / 99 | 0.0 |
+| ingest | 58 | 8.7 | 7 / 8 / 11 | 9 / 10 / 10 | 3 / 8 / 11 | 82 / 88 / 91 | 0.0 |
+| merger | 238 | 56.2 | 9 / 11 / 18 | 7 / 9 / 11 | 3 / 7 / 12 | 81 / 85 / 99 | 25.2 |
+| shard | 82 | 17.7 | 0 / 0 / 0 | 0 / 0 / 0 | 0 / 0 / 2 | 100 / 100 / 100 | 0.0 |
+| video | 58 | 11.0 | 15 / 17 / 18 | 4 / 6 / 8 | 2 / 7 / 11 | 79 / 82 / 84 | 0.0 |
+
+That load machine's tunnel was congested for 3 s. The new rule that replaces an unanswered hedge after 40 ms made each of its viewers open over 20 connections, which fed the congestion: the very storm that the retry
+budget was to end, brought back by a fix for the zone's loss. Those replacements now have a budget too. On the other machines, the longest gap after the warm-up was 610 ms, and the slowest join took 455 ms instead of 2,234.
+
+Shorter batching sleeps lowered the median from 2.6 to 2.1 times that of five bare hops, and raised the mergers' CPU time from 48 to 56 cores.
 
 ## What stands in the way
 
