@@ -10,6 +10,7 @@ class LossFilter {
  public:
   /// Returns the ranges to report before `bundle`. `loss` has preceded it, and `received` excludes it.
   UnitsLost add_bundle(const Bundle& bundle, UnitsLost loss, const TrackTimestamps& received) {
+    std::erase_if(loss.ranges, [this](const LostRange& range) { return !add_named_range(range); });
     for (LostRange& range : loss.ranges) {
       if (range.source == Source::video) {
         omit_until(range, received.frame);
@@ -33,6 +34,14 @@ class LossFilter {
   /// An output without captions never reports these, so the last range absorbs any further ones.
   static constexpr size_t max_caption_loss_count = 16;
 
+  /// Returns false for an audio range that a join point has repeated for new viewers.
+  bool add_named_range(const LostRange& range) {
+    if (range.source == Source::video) return true;
+    if (std::ranges::count(named_ranges_, range) != 0) return false;
+    if (named_ranges_.size() == max_caption_loss_count) named_ranges_.erase(named_ranges_.begin());
+    named_ranges_.push_back(range);
+    return true;
+  }
   void add_caption_loss(SourceTime first_timestamp, SourceTime end_timestamp) {
     if (caption_losses_.size() < max_caption_loss_count)
       return caption_losses_.push_back({Source::audio, first_timestamp, end_timestamp});
@@ -46,6 +55,7 @@ class LossFilter {
 
   std::optional<SourceTime> first_packet_time_;
   std::vector<LostRange> caption_losses_;
+  std::vector<LostRange> named_ranges_;
 };
 
 }  // namespace tracksplit

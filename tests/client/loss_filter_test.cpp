@@ -42,5 +42,13 @@ TEST(LossFilter, ReportsEachLossBeforeTheFirstCaption) {
               ElementsAre(make_range(Source::audio, 1s, 2s), make_range(Source::audio, 3s, 4s)));
 }
 
+TEST(LossFilter, ReportsARepeatedAudioRangeOnce) {
+  LossFilter filter;
+  const UnitsLost loss{{make_range(Source::audio, 3s, 4s)}};
+  const TrackTimestamps received{.packet = SourceTime(3s - 1us), .caption = SourceTime(1s)};
+  EXPECT_EQ(filter.add_bundle({}, loss, received).ranges, loss.ranges);
+  EXPECT_THAT(filter.add_bundle({}, loss, received).ranges, IsEmpty());
+}
+
 }  // namespace
 }  // namespace tracksplit

@@ -116,6 +116,7 @@ void OutputMerger::release_bundles(const TrackBuffers& buffers, std::vector<Rele
         if (video.bundle == referencing_bundle_ && !video.is_join_point)
           video.references = list_decoded_frames(buffers, get_bundle_start(video.bundle).video);
         describe_arrival(buffers, video);
+        if (video.is_join_point) repeat_caption_losses(buffers, video);
         take_due_losses(video);
         if (video.is_join_point) progress_.last_join_bundle = video.bundle;
         releases.emplace_back(std::move(video));
@@ -165,12 +166,28 @@ VideoRelease OutputMerger::build_video(const TrackBuffers& buffers, BundleIndex 
   return release;
 }
 
+// Captions lag their audio, so those of a viewer that joins after a lost range can start before it.
+void OutputMerger::repeat_caption_losses(const TrackBuffers& buffers, VideoRelease& release) {
+  if (progress_.caption_losses.empty()) return;
+  const auto& packets = buffers.get_units().audio;
+  SourceTime next_caption_time = SourceTime::max();
+  for (size_t index = 0; index < progress_.outputs.size(); ++index) {
+    const Position position = progress_.outputs[index].next_caption;
+    if (config_.outputs[index].caption_track && position < packets.get_end())
+      next_caption_time = std::min(next_caption_time, packets[position].unit.timestamp);
+  }
+  std::erase_if(progress_.caption_losses,
+                [&](const LostRange& range) { return range.first_timestamp <= next_caption_time; });
+  release.losses = progress_.caption_losses;
+}
+
 void OutputMerger::take_due_losses(VideoRelease& release) {
   std::erase_if(progress_.pending_losses, [&](const LostRange& range) {
     // A bundle's audio can be up to max_skew ahead of its timestamp.
     const bool is_due =
         range.first_timestamp <= release.timestamp + max_skew || release.bundle == final_bundle_;
     if (is_due) release.losses.push_back(range);
+    if (is_due && range.source == Source::audio) progress_.caption_losses.push_back(range);
     return is_due;
   });
 }

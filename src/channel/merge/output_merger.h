@@ -62,6 +62,8 @@ struct OutputProgress {
   std::vector<uint8_t> caption_waiting_outputs;
   /// The lost ranges that no bundle has named yet. The final bundle names all that are left.
   std::vector<LostRange> pending_losses;
+  /// The named audio ranges before which an output still has captions to release.
+  std::vector<LostRange> caption_losses;
 };
 
 /// Releases each output's bundles as the watermarks of that output's own tracks pass them.
@@ -102,6 +104,7 @@ class OutputMerger {
   bool is_releasable(const TrackBuffers& buffers, size_t output_index) const;
   SourceTime get_bundle_time(const TrackBuffers& buffers, BundleIndex bundle) const;
   VideoRelease build_video(const TrackBuffers& buffers, BundleIndex bundle) const;
+  void repeat_caption_losses(const TrackBuffers& buffers, VideoRelease& release);
   void take_due_losses(VideoRelease& release);
   void describe_arrival(const TrackBuffers& buffers, VideoRelease& release) const;
   /// Returns no frames unless `bundle`, which has no video, is due to repeat a public picture.

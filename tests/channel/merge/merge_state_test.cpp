@@ -55,6 +55,32 @@ TEST(MergeState, LostRangeIsNamedOnceByTheFirstBundleThatReachesIt) {
   EXPECT_THAT(losses, ElementsAre(std::pair(3, near), std::pair(log.get_bundles(0).size() - 1, beyond_end)));
 }
 
+TEST(MergeState, JoinPointsRepeatALostAudioRangeUntilTheCaptionsHavePassedIt) {
+  Log log;
+  const auto add_bundles = [&](int first_index, int end_index) {
+    for (int index = first_index; index < end_index; ++index) {
+      log.add_unit(Source::video, index * 40ms, 40ms, index % 5 == 0);
+      log.add_unit(Source::audio, index * 40ms, 40ms);
+    }
+    log.process_all({video_track, Log::denoise, Log::spanish, Log::french});
+  };
+  add_bundles(0, 3);
+  const LostRange range{Source::audio, SourceTime(120ms), SourceTime(200ms)};
+  log.append(LossRecord{.ranges = {range}});
+  add_bundles(5, 17);
+  log.process_all();
+  add_bundles(17, 19);
+  add_bundles(19, 30);
+  std::vector<SourceTime> times;
+  for (const Release& release : log.releases) {
+    const auto* video = std::get_if<VideoRelease>(&release);
+    if (video == nullptr || video->losses.empty()) continue;
+    EXPECT_THAT(video->losses, ElementsAre(range));
+    times.push_back(video->timestamp);
+  }
+  EXPECT_THAT(times, ElementsAre(SourceTime(200ms), SourceTime(400ms), SourceTime(600ms)));
+}
+
 TEST(TakeoverHistory, ForgottenCutStillLimitsTheSharedBundles) {
   TakeoverHistory history;
   for (uint64_t number = 1; number <= 100; ++number) {
