@@ -89,6 +89,7 @@ std::optional<ReadResult> follow_archive(ViewerPosition& position) {
   if (!current) return std::nullopt;
   const ChannelEntry* channel = position.get_context().directory.find_channel(position.get_channel());
   if (channel == nullptr) return position.attach_to_live_feed();
+  if (feed.ends_archive() && position.is_beyond_range()) return leave_archive(position, *channel);
   // The holder's log may contain an earlier cut, at which the viewer has been spliced.
   const bool lacks_references = needs_references(position) && !feed.includes_references();
   if (!feed.get_error() && !lacks_references && !position.is_beyond_range() &&

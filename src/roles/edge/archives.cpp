@@ -9,6 +9,11 @@ constexpr Duration read_margin = min_replay_duration * 9 / 10;
 
 }  // namespace
 
+// A range can be named max_skew before its start, by a bundle whose audio starts max_skew earlier still.
+bool Archive::is_in_live_log(const LostRange& range) const {
+  return loss_end && range.source == Source::video && range.first_timestamp >= *loss_end + 2 * max_skew;
+}
+
 // The bound is that of the input, so even an edge that has all released bundles is somewhat before it.
 std::optional<SourceTime> ArchiveDemand::find_replay_end(ChannelId generation) const {
   const auto cut = std::ranges::find(cuts, generation, &OutputCut::generation);
@@ -21,7 +26,7 @@ std::optional<SourceTime> ArchiveDemand::find_replay_end(ChannelId generation) c
 
 std::optional<Archive> find_archive(const ChannelEntry& channel, ChannelId generation,
                                     const ArchiveDemand& demand) {
-  Archive archive{generation};
+  Archive archive{.generation = generation, .loss_end = channel.announced_loss_end};
   for (const GenerationEntry& entry : channel.generations) {
     if (entry.id == generation) archive.range.first_generation_number = get_generation_number(entry.term);
     if (entry.id <= generation) continue;

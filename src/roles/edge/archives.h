@@ -12,6 +12,11 @@ struct Archive {
   ChannelId generation = ChannelId::none;
   ArchiveRange range;
   std::vector<NodeId> holders;
+  /// The live log has lost no unit from here on.
+  std::optional<SourceTime> loss_end;
+
+  /// True if `range`, which a bundle of the archive names, consists of frames that the live log has.
+  bool is_in_live_log(const LostRange& range) const;
 
   bool operator==(const Archive&) const = default;
 };

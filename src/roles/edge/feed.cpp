@@ -113,6 +113,9 @@ void Feed::create_cache(const SubscribeAccepted& accepted) {
 void Feed::handle_message(const EncodedVideoPart& part, std::optional<BundleArrival> arrival) {
   if (!cache_) throw ProtocolError("a video part precedes SubscribeAccepted");
   if (range_ && part.index >= range_->end) return;
+  if (archive_ && part.index == cache_->get_video_end() &&
+      std::ranges::any_of(part.losses, std::bind_front(&Archive::is_in_live_log, &*archive_)))
+    return end_archive(part.index);
   if (part.index == cache_->get_video_end() && !timestamp_guard_.check_part(part))
     return handle_divergence(part.index);
   if (!arrival) {
@@ -149,6 +152,14 @@ void Feed::handle_message(const EncodedAudioPart& part) {
 void Feed::handle_message(const VideoReferences& references) {
   if (!cache_ || !includes_references_) throw ProtocolError("received VideoReferences without a request");
   cache_->set_references(references.video);
+}
+
+// After any later frame of the archive, the splice would remove the frames that the archive lacks.
+void Feed::end_archive(BundleIndex index) {
+  range_->end = index;
+  ends_archive_ = true;
+  handle_progress();
+  notify_all_readers();
 }
 
 void Feed::handle_divergence(BundleIndex index) {

@@ -111,6 +111,8 @@ class Feed {
   std::optional<BundleIndex> get_skipped_join_point() const { return skipped_join_point_; }
   /// Valid with a cache.
   const Generations& get_generations() const { return generations_; }
+  /// The bundle after its range lacks a frame that the live log has.
+  bool ends_archive() const { return ends_archive_; }
   bool is_replaced() const { return is_replaced_; }
   bool has_unanswered_holder() const { return has_unanswered_holder_; }
   /// Null until a subscription has been accepted.
@@ -142,6 +144,7 @@ class Feed {
   FragmentCache& get_fragments(RenditionIndex rendition);
   void create_cache(const SubscribeAccepted& accepted);
   void handle_progress();
+  void end_archive(BundleIndex index);
   void handle_divergence(BundleIndex index);
   void release_bundles();
   void apply_delayed_suspensions();
@@ -167,6 +170,7 @@ class Feed {
   Duration frame_interval_ = max_unit_duration;
   bool is_ended_ = false;
   bool is_replaced_ = false;
+  bool ends_archive_ = false;
   bool has_unanswered_holder_ = false;
   bool includes_references_ = false;
   std::map<std::tuple<ViewerProtocol, size_t, BundleIndex, RenditionIndex, BundleEdit>, SharedFramesPointer>

@@ -18,8 +18,8 @@ class DeferredPayloadTest : public UnitLossTest {
     plan.workloads.front().source.has_full_payloads = true;
   }
 
-  /// Erases all replicas `lag` after the position of a viewer that has left its edge.
-  void erase_log(Duration lag) {
+  /// Runs until `lag` after the position of a viewer that has left its edge.
+  void fill_log(Duration lag) {
     ASSERT_NO_FATAL_FAILURE(start_channel());
     get_network().add_frame_observer(
         [this](const SimulatedRuntime&, const SimulatedRuntime&, const Frame& frame) {
@@ -30,6 +30,10 @@ class DeferredPayloadTest : public UnitLossTest {
     cursor = get_live_viewer().viewer->get_cursor().value();
     timestamps = get_live_viewer().viewer->get_last_timestamps();
     run_for(lag);
+  }
+
+  void erase_log(Duration lag) {
+    ASSERT_NO_FATAL_FAILURE(fill_log(lag));
     erase_disks(replicas);
   }
 
@@ -112,6 +116,28 @@ TEST_F(DeferredPayloadTest, NextLeaderDoesNotAwaitTheLatencyOfAStageThatIsStillS
       directory.find_channel(first_incarnation)->generations.back().get_recovery_leader()));
   run_for(10s);
   expect_live_viewer(2s);
+  finish_run();
+}
+
+TEST_F(DeferredPayloadTest, ReaderLeavesAnArchiveAtAFrameThatOnlyTheLiveLogHas) {
+  plan.cluster.node_counts[Role::merger] = 9;
+  ASSERT_NO_FATAL_FAILURE(fill_log(3s));
+  for (SimulatedNode* merger : replicas) SimulatedCluster::kill_node(*merger);
+  ASSERT_NO_FATAL_FAILURE(wait_for_first_payloads());
+  run_for(300ms);
+  const std::vector<SimulatedNode*> holders = list_replicas();
+  for (SimulatedNode* merger : holders) merger->host.pause();
+  run_for(4s);
+  expect_takeovers(2);
+  for (SimulatedNode* merger : holders) merger->host.resume();
+  run_for(3s);
+
+  restart_nodes(Role::edge);
+  const Recording& recording = add_viewer({first_incarnation, 0}, false);
+  run_for(8s);
+  expect_live_recording(recording);
+  EXPECT_GT(recording.accepted_cursors.size(), 1);
+  EXPECT_THAT(list_missing_frames(recording), IsEmpty());
   finish_run();
 }
 
