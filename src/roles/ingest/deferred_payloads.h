@@ -15,12 +15,11 @@ class DeferredPayloads {
   void add_payload(Term term, SourceTime timestamp, Bytes payload, Instant now) {
     if (std::exchange(term_, term) != term) payloads_.clear();
     payloads_.emplace(timestamp, std::move(payload));
-    last_use_time_ = now;
+    expiry_time_ = now + request_timeout;
   }
 
   void send_payloads(Link& link, const PayloadRequest& request, Instant now) {
     if (request.term != term_ || payloads_.empty()) return;
-    last_use_time_ = now;
     PayloadReply reply{request.stream, request.first_timestamp};
     auto item = payloads_.lower_bound(request.first_timestamp);
     for (size_t size = 0; item != payloads_.end() && size < max_reply_size; ++item) {
@@ -29,20 +28,27 @@ class DeferredPayloads {
       size += item->second.size();
     }
     reply.is_last = item == payloads_.end();
+    // The next leader repeats the last request if its reply was not committed.
+    expiry_time_ = now + (reply.is_last ? min_replay_duration : request_timeout);
     link.send(reply);
   }
 
+  /// True while a leader may request further payloads.
+  bool is_in_use(Instant now) const { return !payloads_.empty() && now <= expiry_time_; }
+
   void drop_expired_payloads(Instant now) {
-    if (now - last_use_time_ > min_replay_duration) payloads_.clear();
+    if (!is_in_use(now)) payloads_.clear();
   }
 
  private:
+  /// A leader asks only after its previous entries have committed, which further takeovers can delay.
+  static constexpr Duration request_timeout = 30s;
   static constexpr Duration max_reply_duration = 500ms;
   static constexpr size_t max_reply_size = 1024 * 1024;
 
   Term term_{};
   std::map<SourceTime, Bytes> payloads_;
-  Instant last_use_time_;
+  Instant expiry_time_;
 };
 
 }  // namespace tracksplit

@@ -69,8 +69,10 @@ bool SessionHistories::update_closed_session(ChannelId channel, Session& session
     closure.takeovers.confirm_seal(history.get_last_timestamp());
   closure.takeovers.report_stall(is_final ? now - closure.majority_time : 0us, history.get_settled().term,
                                  /*is_publishing=*/false);
+  if (now >= closure.start_time + publisher_timeout) return false;
   // Otherwise the takeover waits for the next publisher.
-  return now < std::min(closure.outage_time + min_replay_duration, closure.start_time + publisher_timeout);
+  return now < closure.outage_time + min_replay_duration ||
+         session.history->get_deferred_payloads().is_in_use(environment_.runtime.now());
 }
 
 void SessionHistories::handle_tick() {

@@ -5,7 +5,7 @@ namespace {
 
 constexpr size_t max_holder_count = 16;
 constexpr Duration request_interval = 100ms;
-/// An ingest keeps the payloads for this long after a request.
+/// An ingest keeps the payloads for at least this long after a request.
 constexpr Duration reply_timeout = min_replay_duration;
 
 }  // namespace

@@ -29,7 +29,7 @@ class IngestFailoverTest : public FakeClusterTest {
     source_timer.emplace(client_host, 20ms, [this] {
       const uint64_t sequence = published.size() / 2;
       for (const Source source : all_sources) {
-        EXPECT_TRUE(publisher->publish(published.emplace_back(make_unit(source, sequence))));
+        EXPECT_TRUE(publisher->publish(published.emplace_back(generate_unit(source, sequence))));
       }
     });
     simulation.run_for(3s);
@@ -84,6 +84,9 @@ class IngestFailoverTest : public FakeClusterTest {
 
   static constexpr ChannelId channel{1};
   static constexpr Term generation_term = make_first_term(1);
+  std::function<Unit(Source, uint64_t)> generate_unit = [](Source source, uint64_t sequence) {
+    return make_unit(source, sequence);
+  };
   std::optional<Publisher> publisher;
   std::optional<PeriodicTimer> source_timer;
   std::vector<Unit> published;
@@ -382,6 +385,30 @@ TEST_F(IngestFailoverTest, ClosedConnectionIsStillReplayed) {
   finish_takeover(100);
   simulation.run_for(100ms);
   EXPECT_TRUE(state.logs[channel].units == published);
+}
+
+TEST_F(IngestFailoverTest, DeferredPayloadsOutliveASlowLeaderAndTheirConnection) {
+  generate_unit = [](Source source, uint64_t sequence) {
+    Unit unit = make_unit(source, sequence, source == Source::video ? 1000 : 100);
+    if (source == Source::video && sequence % 25 == 0) unit.flags = unit_flags::keyframe;
+    return unit;
+  };
+  state.deferral = {generation_term, SourceTime(2600ms)};
+  start_publisher(addresses);
+  lose_quorum();
+  simulation.run_for(300ms);
+  start_generation(0);
+  finish_takeover(200);
+  simulation.run_for(10s);
+  source_timer.reset();
+  publisher.reset();
+  for (size_t request_count = 1; request_count <= 3; ++request_count) {
+    mergers[1]->request_payloads();
+    simulation.run_for(10s);
+    EXPECT_EQ(state.payload_reply_count, request_count);
+  }
+  simulation.run_for(21s);
+  EXPECT_EQ(ingests[0]->get_status().gauges.at("retained_byte_count").get<size_t>(), 0);
 }
 
 TEST_F(IngestFailoverTest, OnlyAFinalStreamAsksForATakeoverWithoutItsPublisher) {

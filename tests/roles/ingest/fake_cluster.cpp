@@ -35,7 +35,7 @@ FakeMerger::FakeMerger(SimulatedRuntime& host, FakeClusterState& state, NodeId i
              {.on_frame =
                   [this](Link& link, const Frame& frame) {
                     dispatch_frame<WatchLeader, OpenInput, InputUnit, SuspendInput, EndInput, IngestSealed,
-                                   ReplayOffer, ReplayUnit, ReplayEnd>(
+                                   ReplayOffer, ReplayUnit, ReplayEnd, PayloadReply>(
                         frame, [&](const auto& message) { handle_message(link, message); });
                   },
               .on_up = [](Link&) {},
@@ -61,6 +61,13 @@ void FakeMerger::announce_lag(const MergerLag& lag) {
 void FakeMerger::process_units(size_t unit_count) {
   for (; unit_count > 0 && !queue_.empty(); --unit_count, queue_.pop_front()) {
     if (Link* link = links_.find(queue_.front().first)) link->send(queue_.front().second);
+  }
+}
+
+void FakeMerger::request_payloads() {
+  for (const auto& [link_id, channel] : watches_) {
+    if (Link* link = links_.find(link_id))
+      link->send(PayloadRequest{{channel}, state_.logs[channel].session_id, state_.deferral.value().term});
   }
 }
 
@@ -101,7 +108,7 @@ void FakeMerger::handle_message(Link& link, const ReplayOffer& message) {
     return;
   }
   offers_[link.get_id()] = message;
-  link.send(ReplayRequest{message.stream, message.session_id, {next, end}});
+  link.send(ReplayRequest{message.stream, message.session_id, {next, end}, false, state_.deferral});
 }
 
 void FakeMerger::handle_message(Link& /*link*/, const ReplayUnit& message) {

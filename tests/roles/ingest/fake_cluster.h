@@ -43,6 +43,9 @@ struct FakeClusterState {
   bool is_withholding_acks = false;
   /// The leader has committed nothing in its term, so it does not answer OpenInput either.
   bool is_leader_uncommitted = false;
+  /// For each ReplayRequest.
+  std::optional<PayloadDeferralRecord> deferral;
+  size_t payload_reply_count = 0;
 };
 
 class FakeDirectory final : public Directory {
@@ -90,6 +93,8 @@ class FakeMerger {
   size_t count_queued_units() const { return queue_.size(); }
   /// Acknowledges the next `unit_count` units in the queue of a lagging merger.
   void process_units(size_t unit_count);
+  /// Asks the ingests for the first deferred payloads.
+  void request_payloads();
 
  private:
   bool is_leading() const { return state_.leader == id_ && state_.has_quorum; }
@@ -101,6 +106,7 @@ class FakeMerger {
   void handle_message(Link& link, const ReplayOffer& message);
   void handle_message(Link& link, const ReplayUnit& message);
   void handle_message(Link& link, const ReplayEnd& message);
+  void handle_message(Link& /*link*/, const PayloadReply& /*message*/) { ++state_.payload_reply_count; }
   void handle_message(Link& link, const EndInput& message);
   bool is_replaying(const Link& link, const StreamKey& stream) const;
   void acknowledge_input(Link& link, const InputProgress& progress);
