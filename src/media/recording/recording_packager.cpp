@@ -18,6 +18,9 @@ constexpr Duration checkpoint_interval = 1s;
 /// A segment that ends at most this long after the recording has been recorded.
 constexpr Duration time_tolerance = 1ms;
 constexpr Duration min_gap_duration = 100ms;
+/// A longer range includes the jump of the timestamps at which a restarted encoder continues after a cut, and
+/// its actual duration is unknown.
+constexpr Duration max_loss_duration = 24h;
 /// Only for a publisher whose timestamps keep jumping.
 constexpr size_t max_shift_count = 256;
 
@@ -133,8 +136,9 @@ void RecordingPackager::add_loss(const UnitsLost& loss) {
       missing = {std::min(missing.start, start), std::max(missing.end, end)};
   }
   // The ranges of video and audio may come in separate messages.
-  if (missing.start < missing.end && missing.start >= entry_.last_gap_time)
-    add_gap(missing.end, missing.end - missing.start, "lost");
+  if (missing.start >= missing.end || missing.start < entry_.last_gap_time) return;
+  const Duration duration = missing.end - missing.start;
+  add_gap(missing.end, duration > max_loss_duration ? shortened_pause : duration, "lost");
 }
 
 void RecordingPackager::finish_output(size_t output_index) {

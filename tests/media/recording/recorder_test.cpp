@@ -374,6 +374,17 @@ TEST_F(RecorderTest, LostRangeOfReceivedUnitsIsNoGap) {
   }
 }
 
+TEST_F(RecorderTest, TimestampJumpOfARestartedEncoderIsNotCountedAsMissingTime) {
+  generate_broadcast(8);
+  IndexEntry entry{.checkpoints = {{}}};
+  RecordingPackager packager(entry, {.languages = {"original"}});
+  for (const Bundle& bundle : std::span(edge_.bundles).first(170)) packager.add_bundle(0, {{}, bundle});
+  const SourceTime start = edge_.bundles[170].video.frames.back().unit.timestamp;
+  for (const Source source : all_sources) packager.add_loss({{{source, start, start + 30 * 24h}}});
+  EXPECT_EQ(entry.summary.gap_count, 1U);
+  EXPECT_EQ(entry.summary.gap_duration, 1s);
+}
+
 TEST_F(RecorderTest, SegmentsInAGapHaveTheTimeOfDay) {
   generate_broadcast(20);
   ASSERT_EQ(record_first_bundles("show", 181), 120);
