@@ -37,6 +37,9 @@ at a time, and logs each batch. A subscription that reaches such a frame waits u
 | Edges should join at the last join point after the replay | With a slow stage that is seconds beyond the viewers, who then searched backwards one disk read at a time: a gap of 5.3 s | They join at the last one that has fallen back at once |
 | That join point follows the deferred frames | Only if their next keyframe is skipped too. Otherwise the live feed waited 1.9 s for the payloads | Skip it |
 | An ingest whose acknowledged units all survive has nothing to replay | The next ingest had acknowledged its units in flight | Its offer is kept until another one shows a cut |
+| The ingest needs the payloads for 5 s after a request, and a closed session for 5 s | On full links the first request came 6 s after the replay (`congested_takeovers` 440096), or the publisher changed its ingest during the fetch (440022) | They stay for 30 s until the last batch is sent, and keep their session |
+| An archive is better than the live log up to 4.5 s beyond the lost range | An archive whose fetch never finished lacks frames that the next replay has. After its later frames, the splice removed those (440004, 440035) | The edge leaves it at the first missing frame after the lost range |
+| One notice for each lost range is enough | Captions lagged the replay by 5 s, so a viewer that joined after the notice got the captions around the range (440022). Removing the captions before a viewer's first packet would change every join | Join points repeat an audio range until the captions have passed it |
 
 ## Not solved
 
