@@ -26,7 +26,7 @@ have unrelated timestamps, and whose sender picks its own bitrate and keyframes.
 - In one run with 5% loss, on starved cores, ffmpeg's video did not come through for 8 s while its audio did. The cause was not found.
 - After a change of address, Chromium on Linux waits 2 s before it uses the new one, so that reconnect took 2.3 s.
 - When the link dropped to 700 kbit/s, the picture froze for 1.8 to 2.3 s (4 runs). The 600 to 900 kbit of retransmissions occupied the link for a second, came too late, and made
-  Chromium lower its encoder's target to 110 kbit/s. Once most pending packets are missing in four gaps or more, the ingest now asks for a keyframe instead: 1.1 to 1.4 s (5 runs).
+  Chromium lower its encoder's target to 110 kbit/s. Once most pending packets are missing in four gaps or more, the ingest now asks for a keyframe instead: 0.9 to 1.4 s (6 runs).
   The first version took a frame's reordered packets for congestion, so a packet must be missing for 20 ms.
 - That test reported the freeze as a skew of 200 to 276 ms, because it read the phase of the repeated picture. Its limit on the time between frames did not see the freeze at all.
 - On two shared cores, Chromium encoded 9 frames/s of VP8 at 720p, and took 20 s to scale down. The page now does that itself, and had 30 frames/s at 360p after 4 s (one run each).
