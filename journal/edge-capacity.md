@@ -71,6 +71,7 @@ During the surge, a survivor's writes take 50 to 60% of its core, its 550 handsh
 A lower limit would refuse part of that scenario's 3,300 viewers. Holding writes for longer than 70 ms would free a little, but the viewers would take the silence for a failure.
 
 `edge_saturation` fails with TLS, in one run beside the real player. The edge admitted 1,746 viewers, whose longest gap was 171 ms, and 2,116 others waited over 2 s for an answer.
-Probably the retries of 8,500 refused viewers need more handshakes than the rest of the core can do, and those that the queue refuses get no retry time. That was not traced.
+Probably the retries of 8,500 refused viewers need more handshakes than the rest of the core can do, and those that the queue refuses get no retry time. That was not measured. A second run, without the player, admitted 3,112 viewers with a longest gap of 220 ms, and had 3,419 stalls.
+They began after 15 s, with 4,000 to 5,000 viewers refused. By the code, a client whose handshake is closed unanswered retries within 0.5 s, which keeps the queue full. A fix needs a refusal that costs no handshake.
 
 Network bandwidth and HLS viewers are not part of the prediction, and an edge that loses CPU time after admission sheds nobody.

@@ -331,3 +331,17 @@ The last five were 2.1 to 2.6 s late and were not traced. Three of them stall id
 - **`partial_capacity_loss`** failed 2 of 2 simulated seeds before these changes, with delays of 2.0 to 2.2 s and suspensions, and 5 of 6 after them, with gaps of 2.0 to 3.9 s and no suspension. In the two channels that were
   looked at, commits continued after a starved leader had handed over, but the output did not. The likely cause is that the new leader lacks entries which the old one had committed and not yet output.
 - **`beyond_network` on real processes** admits 163 to 181 channels and stalls, against about 111 in the simulator. The likely cause is that its queues show only when a link is full. Nothing suspends channels for the network.
+
+## Admission before the links are full
+
+A trace of each merger's network delay in `beyond_network` confirmed that guess. The links carry about 160 channels. A quarter of the mergers reached 10 ms only beyond that, and since channels have become cheaper,
+the simulator admitted about 160 too. The median of the delays rises earlier: on real processes it was under 0.1 ms at 125 channels, 1.3 ms at 149 and 2.8 ms at 163. One real run each, on eight cores without steal:
+
+| Admission closes at | Admitted | Stalls | Added delay, p99 |
+| --- | --- | --- | --- |
+| 10 ms at a quarter of the mergers (on 16 cores) | 163 | 181 | 10,650 ms |
+| Also a smoothed median of 3 ms, less twice the loop's delay | 167 | 26 | 1,792 ms |
+| Also a smoothed median of 1 ms, less four times the loop's delay (chosen) | 141 | 0 | 57 ms |
+
+The wrong guess of 3 ms came from a run on busy cores, whose noise had hidden how late the queues begin. So low a limit must not refuse a healthy cluster. The median stayed at zero in `start_burst`, both simulated and
+on eight saturated cores, and in the simulated `steady` with noise or with links of 2, 10 and 30 ms. In the records of two runs on 600 nodes, the median of 72 mergers was at most 0.13 ms before the subtraction.

@@ -102,6 +102,31 @@ TEST_F(OverloadTest, BusyNetworksOfAThirdOfTheMergersRefuseChannels) {
   start_channel("late");
 }
 
+TEST_F(OverloadTest, ShortQueuesAtHalfOfTheMergersRefuseChannels) {
+  start_cluster(10);
+  ASSERT_TRUE(open_channels(20).empty());
+  for (int index = 0; index < 4; ++index) mergers_[index]->load.network_delay = 5ms;
+  simulation_.run_for(3s);
+  start_channel("early");
+  mergers_[4]->load.network_delay = 5ms;
+  simulation_.run_for(3s);
+  EXPECT_THAT(std::get<Error>(open_channel(make_request("late"))).message, HasSubstr("merger network"));
+  mergers_[4]->load.network_delay = 0ms;
+  simulation_.run_for(3s);
+  start_channel("late");
+}
+
+TEST_F(OverloadTest, NetworkDelayThatTheEventLoopsExplainRefusesNoChannel) {
+  start_cluster(6);
+  ASSERT_TRUE(open_channels(12).empty());
+  for (TestNode* merger : mergers_) {
+    merger->load.network_delay = 8ms;
+    merger->load.queueing_delay = 3ms;
+  }
+  simulation_.run_for(3s);
+  start_channel("news");
+}
+
 TEST_F(OverloadTest, StartsArePacedAfterTheNetworkWasBrieflyBusy) {
   start_cluster(9);
   ASSERT_TRUE(open_channels(18).empty());

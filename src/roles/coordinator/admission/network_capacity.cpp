@@ -16,6 +16,26 @@ constexpr Duration exhaustion_time = 1500ms;
 constexpr Duration pacing_time = 5s;
 /// The share by which the channels may grow in a second while starts are paced. It is at least one channel.
 constexpr double paced_growth_rate = 0.02;
+/// A network is busy only when its link is full. Most mergers measure this delay a little earlier.
+constexpr Duration max_common_delay = 1ms;
+/// Applies while starts are paced, so that the noise of the measurement does not admit further channels.
+constexpr Duration max_paced_common_delay = max_common_delay / 2;
+constexpr Duration smoothing_time = 500ms;
+
+/// Returns the part of the network delay that event loops do not explain. A probe waits twice at each end.
+Duration compute_link_delay(const NodeStatus& merger) {
+  if (merger.signal.get_cpu().get_level() != LoadLevel::low) return 0us;
+  // The upper limit keeps a single report from outweighing the others in the smoothed value.
+  return std::clamp(merger.load.network_delay - 4 * merger.load.queueing_delay, 0us, 3 * max_common_delay);
+}
+
+/// Returns the delay that half of the mergers reach, and at least min_busy_merger_count, with one of those.
+std::pair<Duration, NodeId> find_common_delay(std::vector<std::pair<Duration, NodeId>> delays) {
+  if (delays.size() < min_busy_merger_count) return {0us, NodeId::none};
+  const auto median = delays.begin() + std::max<ptrdiff_t>(min_busy_merger_count, std::ssize(delays) / 2) - 1;
+  std::ranges::nth_element(delays, median, std::greater());
+  return *median;
+}
 
 }  // namespace
 
@@ -23,6 +43,7 @@ void NetworkCapacity::update(const ClusterState& state) {
   size_t merger_count = 0;
   int64_t replica_count = 0;
   std::vector<NodeId> busy_mergers;
+  std::vector<std::pair<Duration, NodeId>> link_delays;
   std::set<std::string_view> zones;
   for (const auto& [id, node] : state.get_view().get_nodes()) {
     if (node.role != Role::merger || node.state == NodeState::lost) continue;
@@ -31,11 +52,19 @@ void NetworkCapacity::update(const ClusterState& state) {
     ++merger_count;
     replica_count += state.get_status(id).usage.live_count;
     if (state.has_busy_network(id)) busy_mergers.push_back(id);
+    link_delays.emplace_back(compute_link_delay(state.get_status(id)), id);
   }
   const bool is_busy = busy_mergers.size() >= min_busy_merger_count && 4 * busy_mergers.size() > merger_count;
   const Duration elapsed = state.now() - std::exchange(update_time_, state.now());
-  if (is_busy) {
-    busy_merger_ = busy_mergers.front();
+  if (is_busy) busy_end_time_ = state.now() + pacing_time;
+  const auto [delay, queueing_merger] = find_common_delay(std::move(link_delays));
+  common_delay_ +=
+      (delay - common_delay_) * std::min(elapsed, smoothing_time).count() / smoothing_time.count();
+  const bool is_paced = awaited_merger_ != NodeId::none;
+  const bool is_full =
+      is_busy || (delay > 0us && common_delay_ >= (is_paced ? max_paced_common_delay : max_common_delay));
+  if (is_full) {
+    awaited_merger_ = is_busy ? busy_mergers.front() : queueing_merger;
     pacing_end_time_ = state.now() + pacing_time;
     start_tokens_ = 0;
   } else if (state.now() < pacing_end_time_) {
@@ -43,14 +72,17 @@ void NetworkCapacity::update(const ClusterState& state) {
         std::max(paced_growth_rate * static_cast<double>(replica_count) / replication_factor, 1.0);
     start_tokens_ = std::min(start_tokens_ + rate * to_seconds(elapsed), std::max(rate / 2, 1.0));
   } else {
-    busy_merger_ = NodeId::none;
+    awaited_merger_ = NodeId::none;
   }
-  busy_time_ = std::clamp(busy_time_ + (is_busy ? elapsed : -elapsed), 0us, exhaustion_time);
+  busy_time_ = std::clamp(busy_time_ + (is_full ? elapsed : -elapsed), 0us, exhaustion_time);
   const bool is_exhausted = is_exhausted_ ? busy_time_ > 0us : busy_time_ == exhaustion_time;
   if (!std::exchange(is_exhausted_, is_exhausted) && is_exhausted) {
     state.record_event(
-        fmt::format("new channels are refused, because the network of {} of {} mergers is busy",
-                    busy_mergers.size(), merger_count));
+        is_busy ? fmt::format("new channels are refused, because the network of {} of {} mergers is busy",
+                              busy_mergers.size(), merger_count)
+                : fmt::format("new channels are refused, because messages queue for {:.1f} ms in the network "
+                              "of half of the mergers",
+                              1e3 * to_seconds(common_delay_)));
   }
 
   const auto zone_count = std::ssize(zones);

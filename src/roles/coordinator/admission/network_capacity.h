@@ -17,23 +17,26 @@ class NetworkCapacity {
   void update(const ClusterState& state);
 
   /// The network of over a quarter of the mergers is busy, or was in the last few seconds.
-  bool was_busy() const { return busy_merger_ != NodeId::none; }
-  /// Returns a merger whose network is or was busy if a start must wait, or else none. For a few seconds
-  /// after the network was busy, starts are paced: all that have waited would otherwise pass in one lull.
-  NodeId find_awaited_merger() const { return start_tokens_ < 1 ? busy_merger_ : NodeId::none; }
+  bool was_busy() const { return update_time_ < busy_end_time_; }
+  /// Returns a merger whose link is or was nearly full if a start must wait, or else none. For a few seconds
+  /// afterwards, starts are paced: all that have waited would otherwise pass in one lull.
+  NodeId find_awaited_merger() const { return start_tokens_ < 1 ? awaited_merger_ : NodeId::none; }
   void count_start() { --start_tokens_; }
-  /// It has been busy for most of the last few seconds, so new channels are refused.
+  /// The links have been nearly full for most of the last few seconds, so new channels are refused.
   bool is_exhausted() const { return is_exhausted_; }
   /// The share of a merger's bandwidth that new channels may reserve, in percent.
   int64_t get_admitted_percent() const { return admitted_percent_; }
 
  private:
   /// None unless starts are paced.
-  NodeId busy_merger_ = NodeId::none;
+  NodeId awaited_merger_ = NodeId::none;
   Instant pacing_end_time_;
   double start_tokens_ = 0;
   Instant update_time_;
-  /// Grows while the network is busy, and shrinks otherwise.
+  Instant busy_end_time_;
+  /// The smoothed delay on the links of half of the mergers.
+  Duration common_delay_{};
+  /// Grows while the links are nearly full, and shrinks otherwise.
   Duration busy_time_{};
   bool is_exhausted_ = false;
   int64_t admitted_percent_ = admitted_share_percent;
