@@ -83,24 +83,6 @@ void check_durations(const ChannelService& channel, std::span<const Starvation> 
   }
 }
 
-void check_end(ChannelService channel, Duration end_time, std::span<const Starvation> starvations,
-               ViolationLog& violations) {
-  // A publisher that has stopped stays suspended until its end has been read.
-  channel.stop_time = end_time;
-  const Duration suspended_time =
-      channel.is_suspended() ? channel.get_suspended_time(end_time - suspension_count_window) : 0us;
-  const Duration recovery_time = get_time_since_starvation(starvations, end_time);
-  // The notices come from the ingest.
-  const bool is_ingest_starved = std::ranges::count(starvations, Role::ingest, &Starvation::role) != 0;
-  if (suspended_time + (is_ingest_starved ? max_resume_time : max_notice_skew) < suspension_before_end) {
-    violations.add(Violation::premature_end, channel.name, "was ended after {} ms of suspension",
-                   suspended_time / 1ms);
-  } else if (recovery_time > max_resume_time) {
-    violations.add(Violation::premature_end, channel.name, "was ended {} ms after the starvation",
-                   recovery_time / 1ms);
-  }
-}
-
 /// A starvation that leaves no channel late may cost only delay. While channels are suspended, the cutoff may
 /// move on weaker evidence.
 void check_suspension_causes(std::span<const ChannelService> channels, ViolationLog& violations) {
@@ -165,6 +147,25 @@ std::optional<double> count_survivors(std::span<const ChannelService> channels,
 
 }  // namespace
 
+void check_forced_end(ChannelService channel, std::span<const Starvation> starvations,
+                      ViolationLog& violations) {
+  const Duration end_time = channel.forced_end_time.value();
+  // A publisher that has stopped stays suspended until its end has been read.
+  channel.stop_time = end_time;
+  const Duration suspended_time =
+      channel.is_suspended() ? channel.get_suspended_time(end_time - suspension_count_window) : 0us;
+  const Duration recovery_time = get_time_since_starvation(starvations, end_time);
+  // The notices come from the ingest.
+  const bool is_ingest_starved = std::ranges::count(starvations, Role::ingest, &Starvation::role) != 0;
+  if (suspended_time + (is_ingest_starved ? max_resume_time : max_notice_skew) < suspension_before_end) {
+    violations.add(Violation::premature_end, channel.name, "was ended after {} ms of suspension",
+                   suspended_time / 1ms);
+  } else if (recovery_time > max_resume_time) {
+    violations.add(Violation::premature_end, channel.name, "was ended {} ms after the starvation",
+                   recovery_time / 1ms);
+  }
+}
+
 void check_suspensions(std::span<const ChannelService> channels, std::span<const Starvation> starvations,
                        ViolationLog& violations, bool has_disk_limit) {
   check_suspension_causes(channels, violations);
@@ -180,7 +181,7 @@ void check_suspensions(std::span<const ChannelService> channels, std::span<const
     check_order(channel, channels, nodes.empty() ? channel.used_nodes : nodes, violations);
     check_durations(channel, starvations, violations);
     if (channel.forced_end_time && !(has_disk_limit && channel.was_ended_by_full_disk))
-      check_end(channel, *channel.forced_end_time, starvations, violations);
+      check_forced_end(channel, starvations, violations);
   }
 }
 

@@ -24,6 +24,9 @@ struct Starvation {
 /// `has_disk_limit`, which says that the scenario fills a disk or limits its size.
 void check_suspensions(std::span<const ChannelService> channels, std::span<const Starvation> starvations,
                        ViolationLog& violations, bool has_disk_limit = false);
+/// The part of check_suspensions that judges the end of `channel`, which must have a forced_end_time.
+void check_forced_end(ChannelService channel, std::span<const Starvation> starvations,
+                      ViolationLog& violations);
 
 /// A control run measures what the remaining capacity carries, so a backlog must not get it through `fault`.
 void make_starvation_permanent(FaultSpec& fault);

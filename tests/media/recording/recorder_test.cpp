@@ -241,18 +241,21 @@ TEST_F(RecorderTest, SuccessorRepeatsNoFrameOrCueOfALogWithWithheldVideo) {
 
 TEST_F(RecorderTest, SuccessorListsEachCueOnceIfTheLogCarriesItAgain) {
   generate_broadcast(16);
-  // The checkpoint is after the cue, so the successor does not receive its first occurrence.
-  ASSERT_EQ(record_first_bundles("show", 301), 240);
+  // The successor receives the cue's first occurrence only if the checkpoint is before it.
+  ASSERT_EQ(record_first_bundles("early", 181), 120);
+  ASSERT_EQ(record_first_bundles("late", 301), 240);
   const Cue recorded_cue = edge_.bundles[45].cues.at(0);
   Cue late_cue = recorded_cue;
   late_cue.id = 46;
   edge_.bundles[400].cues = {recorded_cue, late_cue};
-  record("show", 2);
-  const std::string playlist = read_playlists("show")["video"];
-  for (const uint64_t id : {recorded_cue.id, late_cue.id}) {
-    const std::string attribute = fmt::format("X-CUE-ID=\"{:016x}\"", id);
-    EXPECT_THAT(playlist, HasSubstr(attribute));
-    EXPECT_EQ(playlist.find(attribute), playlist.rfind(attribute)) << attribute;
+  for (const std::string name : {"early", "late"}) {
+    record(name, 2);
+    const std::string playlist = read_playlists(name)["video"];
+    for (const uint64_t id : {recorded_cue.id, late_cue.id}) {
+      const std::string attribute = fmt::format("X-CUE-ID=\"{:016x}\"", id);
+      EXPECT_THAT(playlist, HasSubstr(attribute)) << name;
+      EXPECT_EQ(playlist.find(attribute), playlist.rfind(attribute)) << name << ' ' << attribute;
+    }
   }
 }
 

@@ -74,6 +74,7 @@ TEST_F(ForgottenSealTest, NoUnitIsLostIfPublishSealIsLost) {
   get_network().block(ingest->host, get_workload().get_publisher_host());
   EXPECT_FALSE(wait_for_message(IngestSealed::type));
   ASSERT_GE(get_cluster().find_entry("news")->generations.size(), 1);
+  EXPECT_FALSE(get_cluster().find_entry("news")->generations.back().is_established);
   // The publisher cannot tell these mergers from ones that have only lost the coordinators.
   EXPECT_GT(kill_sealed_ingest(), 0);
   EXPECT_EQ(heal_and_finish_run(), 0);

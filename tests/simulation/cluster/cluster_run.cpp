@@ -114,13 +114,20 @@ void ClusterRun::finish_channels() {
   for (ChannelWorkload& workload : workloads_) {
     if (workload.is_stream_ended()) continue;
     // A start that the faults have delayed may get its refusal only now.
-    // A suspension may also expire just after the faults, within the limit of bench::check_suspensions.
+    // A suspension may also expire just after the faults.
     const std::optional<Duration>& end_time = workload.get_service().forced_end_time;
     const auto is_ended = [&] { return end_time && *end_time <= fault_end_time + max_resume_time; };
     if (!wait_until([&] { return workload.is_healthy() || workload.is_refused() || is_ended(); },
                     recovery_timeout + long_delay)) {
       violations_.add("stalled_recovery", "name={} has no processed live output {} s after the last fault",
                       workload.get_config().request.name, recovery_timeout / 1s);
+    }
+    if (is_ended() && plan_.forbids_stalls) {
+      // check_suspensions has not seen this end.
+      bench::ViolationLog log;
+      bench::check_forced_end(workload.get_service(), starvations_.get_starvations(), log);
+      add_violations(log);
+      check_stalls(workload);
     }
     if (workload.is_refused() || is_ended()) continue;
     check_history(workload);
