@@ -98,13 +98,16 @@ void CutoffController::update_proposal(Instant now, const Conditions& conditions
   const double active_share =
       static_cast<double>(samples_.size()) /
       static_cast<double>(std::max<size_t>(samples_.size() + std::exchange(waiting_count_, 0), 1));
-  LatenessSample sample = summarize_samples(std::exchange(samples_, {}));
   if ((std::exchange(has_stalled_, false) || now - progress_time_ > max_progress_interval) &&
       !conditions.is_running)
     stall_end_time_ = now;
+  const bool follows_stall = now - stall_end_time_ < LatenessMeter::window;
+  for (LatenessSample& item : samples_) {
+    if (follows_stall && item.lacks_speed) item.speed = item.recent_speed;
+  }
+  LatenessSample sample = summarize_samples(std::exchange(samples_, {}));
   // A speed that covers a stall is only a lower bound of the capacity.
-  if (now - stall_end_time_ < LatenessMeter::window)
-    sample.speed = std::max(sample.speed, sample.recent_speed);
+  if (follows_stall) sample.speed = std::max(sample.speed, sample.recent_speed);
   if (conditions.is_overloaded) overload_time_ = now;
   // An ingest's own iteration may outlast the drain, and its first sample still shows the earlier load.
   if (std::exchange(update_time_, now) <= decrease_time_ && get_cutoff() != no_cutoff)

@@ -20,6 +20,8 @@ struct LatenessSample {
   bool waits_for_disk = false;
   /// See PauseAllowance.
   Duration pause_allowance{};
+  /// The meter is younger than LatenessMeter::window, so `speed` is 1 whatever the channel does.
+  bool lacks_speed = false;
 };
 
 /// Derives the speeds of one channel from its successive latenesses.
@@ -33,7 +35,10 @@ class LatenessMeter {
   LatenessSample add_lateness(Duration lateness, Instant now, Duration served_time = {}) {
     history_.push_back({now, lateness, served_time});
     while (history_.size() > 2 && now - history_[1].time >= window) history_.pop_front();
-    return {lateness, compute_speed(window), compute_speed(window / 3)};
+    return {.lateness = lateness,
+            .speed = compute_speed(window),
+            .recent_speed = compute_speed(window / 3),
+            .lacks_speed = now - history_.front().time < window};
   }
 
  private:
