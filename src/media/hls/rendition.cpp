@@ -77,7 +77,9 @@ void Rendition::append_bundle(Bundle bundle) {
   extend_gap_budget(gap_budget_per_bundle);
   if (bundle.timeline) timeline_ = *bundle.timeline;
   if (!segment_number_ || gap > std::min(max_filled_gap, gap_budget_)) {
-    start_timeline(span.start, bundle.index == 0);
+    // All edges that have finished their warm-up see such a jump with the same state.
+    const bool is_common_jump = segment_number_ && gap > max_filled_gap && part.span.end >= warmup_end_;
+    start_timeline(span.start, /*needs_warmup=*/bundle.index != 0 && !is_common_jump);
     if (is_random_access_point(bundle)) record_aspect_ratio(span.start, bundle);
   } else {
     gap_budget_ -= gap;
@@ -124,7 +126,7 @@ void Rendition::abort() {
   is_finished_ = true;
 }
 
-void Rendition::start_timeline(Duration time, bool is_first_bundle) {
+void Rendition::start_timeline(Duration time, bool needs_warmup) {
   if (time < 0s) {
     throw std::runtime_error(fmt::format("timestamp_us={} is below the minimum of {}",
                                          (time - to_media_time({})).count(), -to_media_time({}).count()));
@@ -136,7 +138,7 @@ void Rendition::start_timeline(Duration time, bool is_first_bundle) {
   segment_bundle_count_ = 0;
   segment_start_ = time;
   static_assert((warmup_window_count - 1) * window_duration >= Packager::max_memory);
-  warmup_end_ = is_first_bundle ? time : get_window_start(*segment_number_ + warmup_window_count);
+  warmup_end_ = needs_warmup ? get_window_start(*segment_number_ + warmup_window_count) : time;
   pending_part_ = {.span = {time, time}, .starts_segment = true, .timeline = timeline_};
 }
 

@@ -98,7 +98,7 @@ class Rendition {
 
   void end_preview();
   void append_bundle(Bundle bundle);
-  void start_timeline(Duration time, bool is_first_bundle);
+  void start_timeline(Duration time, bool needs_warmup);
   /// Completes what cannot hold a bundle with `span`.
   void advance_timeline(MediaSpan span, const Bundle& bundle);
   /// Returns whether a random access point at `time` starts the next segment ahead of its window.

@@ -280,6 +280,21 @@ TEST_F(RenditionTest, ViewerCanStartAtAStillPicture) {
   }
 }
 
+TEST_F(RenditionTest, NoFrameAfterATimestampJumpIsSkippedAndAllEdgesAgree) {
+  constexpr size_t jump_index = 300;
+  bundles = generate_bundles(directory, 22, "-bf 0 -g 60");
+  insert_gap(jump_index, 60 * 24h);
+  EXPECT_EQ(decode_track(Kind::video).size(), bundles.size() - jump_index);
+  const std::vector<DecodedFrame> packets = decode_track(Kind::audio);
+  EXPECT_LT(abs(packets.back().time - packets.front().time - 12s), 120ms);
+  for (const Kind kind : {Kind::video, Kind::audio, Kind::captions}) {
+    const NamedRendition expected = package_bundles(kind);
+    expect_valid_timeline(expected.rendition);
+    for (const BundleIndex first_index : {60, 240, 299, 300})
+      expect_same_segments(package_bundles(kind, first_index), expected);
+  }
+}
+
 TEST_F(RenditionTest, GapsAreFilledOnlyAsFastAsRealTimePasses) {
   for (const bool is_real_time : {true, false}) {
     Rendition rendition(make_caption_packager(), 0);
