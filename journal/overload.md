@@ -332,6 +332,14 @@ The last five were 2.1 to 2.6 s late and were not traced. Three of them stall id
   looked at, commits continued after a starved leader had handed over, but the output did not. The likely cause is that the new leader lacks entries which the old one had committed and not yet output.
 - **`beyond_network` on real processes** admits 163 to 181 channels and stalls, against about 111 in the simulator. The likely cause is that its queues show only when a link is full. Nothing suspends channels for the network.
 
+## The gaps of `partial_capacity_loss`
+
+The new leader did lack the entries at its viewers' cursors, and asked the starved holders for them. They answered 99% of the requests without entries: their round trips include their own loop's delay, so the limit on
+copies had fallen to its floor of 512 KiB/s on an idle link. A starved merger now serves urgent requests beyond that limit. Simulated seeds 1 to 3 had gaps of 3.0 to 4.9 s before; seeds 1 to 6 now pass, with at most 1.3 s.
+
+Real processes still fail it in two of three runs, both before and after. Alternately on eight cores, the longest gaps were 5.1, 1.6 and 11.9 s before, and 2.4, 1.5 and 1.1 s after, with 60, 0 and 136 stalls against 28, 4 and 0.
+One run of each version had `premature_end` violations (4 and 12), which were not traced.
+
 ## Admission before the links are full
 
 A trace of each merger's network delay in `beyond_network` confirmed that guess. The links carry about 160 channels. A quarter of the mergers reached 10 ms only beyond that, and since channels have become cheaper,
@@ -341,7 +349,7 @@ the simulator admitted about 160 too. The median of the delays rises earlier: on
 | --- | --- | --- | --- |
 | 10 ms at a quarter of the mergers (on 16 cores) | 163 | 181 | 10,650 ms |
 | Also a smoothed median of 3 ms, less twice the loop's delay | 167 | 26 | 1,792 ms |
-| Also a smoothed median of 1 ms, less four times the loop's delay (chosen) | 141 | 0 | 57 ms |
+| Also a smoothed median of 1 ms, less four times the loop's delay (chosen) | 141, and 146 in a second run | 0 | 57 and 71 ms |
 
 The wrong guess of 3 ms came from a run on busy cores, whose noise had hidden how late the queues begin. So low a limit must not refuse a healthy cluster. The median stayed at zero in `start_burst`, both simulated and
 on eight saturated cores, and in the simulated `steady` with noise or with links of 2, 10 and 30 ms. In the records of two runs on 600 nodes, the median of 72 mergers was at most 0.13 ms before the subtraction.

@@ -58,7 +58,10 @@ void ReplicaDriver::serve_history(NodeId peer, const HistoryRequest& request) {
     context_.peers.send(peer, reply);
   };
   WorkBudget& budget = context_.environment.work_budget;
-  if (!budget.has_copy_bandwidth() ||
+  // The round trips of a starved loop include its own delay, and so lower the limit on copies although the
+  // link is idle. The viewers of the leaders that succeed it wait for these entries.
+  const bool is_exempt = request.is_urgent && context_.runtime.is_starved();
+  if ((!is_exempt && !budget.has_copy_bandwidth()) ||
       (!request.is_urgent && (context_.environment.is_copying_head() ||
                               (log_.has_standbys() && budget.is_disk_nearly_saturated()) ||
                               context_.peers.get_state(peer).queued_size > history_chunk_size ||
