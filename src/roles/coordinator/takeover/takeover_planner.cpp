@@ -202,8 +202,11 @@ void TakeoverPlanner::add_generation(ChannelEntry channel, LogOutage& outage, st
   for (const NodeId voter : voters) generation.voters.push_back({voter, view.find_node(voter)->boot_id});
   std::vector<NodeId> retiring = list_remaining_holders(channel, view.get_nodes());
   generation.former_holders = retiring;
-  std::ranges::copy_if(retiring, std::back_inserter(generation.silent_mergers),
-                       [this](NodeId merger) { return probe_.has_failed(merger); });
+  // A holder that has reported this outage has survived its cause. If it is still connected, it may only be
+  // busy with the backlogs of other takeovers, so a cut awaits its answer for the seal's timeout.
+  std::ranges::copy_if(retiring, std::back_inserter(generation.silent_mergers), [&](NodeId merger) {
+    return probe_.has_failed(merger) && !(probe_.is_silent(merger) && outage.reports.contains(merger));
+  });
   std::erase_if(retiring, [&](NodeId merger) { return contains_node(voters, merger); });
   // The replaced generation releases no timestamp at or above its limit.
   if (channel.timeline_limit) {

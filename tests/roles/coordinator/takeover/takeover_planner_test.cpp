@@ -141,6 +141,16 @@ TEST_F(TakeoverPlannerTest, RestartedVoterDoesNotCountBesideAFailedOne) {
   EXPECT_LT(report_stall({id}).value(), 270ms);
 }
 
+TEST_F(TakeoverPlannerTest, CutAwaitsASilentHolderThatHasReportedTheOutage) {
+  start_with_channel(6);
+  block_establishment();
+  for (const size_t index : {0, 1}) get_voter(index).host.pause();
+  report_no_leader({old_voters[2]}, {.last_index = LogIndex{100}, .is_trusted = true}, 1ms);
+  get_voter(2).host.pause();
+  ASSERT_TRUE(report_stall({id}));
+  EXPECT_THAT(get_generation().silent_mergers, UnorderedElementsAre(old_voters[0], old_voters[1]));
+}
+
 TEST_F(TakeoverPlannerTest, RestartedHolderLeadsInsteadOfAStandbyAndGetsTimeToReadItsLog) {
   start_with_channel(6);
   // In a cluster that has just started, a restart looks like the return from an outage of all mergers.
