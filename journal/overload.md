@@ -338,7 +338,8 @@ The new leader did lack the entries at its viewers' cursors, and asked the starv
 copies had fallen to its floor of 512 KiB/s on an idle link. A starved merger now serves urgent requests beyond that limit. Simulated seeds 1 to 3 had gaps of 3.0 to 4.9 s before; seeds 1 to 6 now pass, with at most 1.3 s.
 
 Real processes still fail it in two of three runs, both before and after. Alternately on eight cores, the longest gaps were 5.1, 1.6 and 11.9 s before, and 2.4, 1.5 and 1.1 s after, with 60, 0 and 136 stalls against 28, 4 and 0.
-One run of each version had `premature_end` violations (4 and 12), which were not traced.
+One run of each version had `premature_end` violations (4 and 12). A fourth run of the new one had 4 stalls, a gap of 1.7 s and again 12, from takeovers that cut the logs of channels whose mergers were only starved.
+These runs are too few to tell whether the change makes such cuts more frequent.
 
 ## Admission before the links are full
 
