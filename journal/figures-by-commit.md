@@ -628,3 +628,117 @@ On the second machine, compilers and other tests ran beside the first round.
 
 There, one run of `steady` passed with a p99 of 10 ms, and one of `heavy_video` at 92903f1 had 12 / 96 / 143; 187. So the median of a channel with lanes
 is probably 1 to 5 ms above the release's. Such a frame passes two commits, and small commits are now spaced.
+
+# 94450fc4 against 0.4.0, and the summary of the runs against 92903f1
+
+`dense_tls` has 400 channels and 2,000 viewers with TLS. Commit 94450fc4 ran alternately with release 0.4.0, three times each on an otherwise idle machine, without a violation.
+
+| | Channels per core | Added p99, ms | Gbit/s between nodes | Of those, across zones |
+| --- | --- | --- | --- | --- |
+| 94450fc4 | **46, 49, 50** | 22, 13, 13 | **10.8 to 10.9** | **7.3 to 7.4** |
+| 0.4.0 | 34, 39, 40 | 45, 20, 18 | 10.2 to 10.3 | 6.9 |
+| Target | 110 | | 7.5 | 3.5 |
+
+With two payload copies, home zones and idle links, three runs on another idle machine had **54, 66 and 68** channels per core, **8.1** Gbit/s between nodes and **3.6 to 3.7** across zones. They did not alternate with 0.4.0.
+Mergers take 60% of that CPU time, because each frame wakes them five times.
+
+The alternate runs also measured these:
+
+| | 94450fc4 | 0.4.0 |
+| --- | --- | --- |
+| `dense_tls`: longest gap, ms | 156, 324, 157 | 173, 154, 170 |
+| `triple_failure`: longest gap; added p99, ms | 562, 536, 525; 250, 95, 219 | 1,129, 1,083, 1,148; 40, 45, 50 |
+| 1,000 starts at once: slowest admission, s | Under 2 | 10.1, 9.9, 9.9 |
+| 1,000 idle nodes register with TLS, s | 2.9, 1.9, 2.0 | At most 512 within 30 s |
+
+The next runs have no TLS. Each commit ran alternately with the earlier release 92903f1, on a contended host.
+
+| Scenario | Commit | Runs passed | Channels per core | Added p50, ms | Added p99, ms | Longest gap, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak_churn` | 6b5d4eb | 1 | 28 to 29 | 9 | 23 to **28** (limit 25) | 270 to 343 |
+| | 92903f1 | 1 | 26 to 29 | 8 to 11 | 24 to **90** | 298 to 345 |
+| `steady` | 9251fb1 | 0 | 71 to 85 | 7 to 22 | **293 to 763** (limit 15) | 249 to 368 |
+| | 92903f1 | 0 | 67 to 72 | 6 to 25 | **88 to 1,183** | 103 to 1,496 |
+| `all_channels` | df319ce | 0 | 173 to 177 | **33 to 96** (limit 20) | 157 to 417 | 417 to 735 |
+| | 92903f1 | 0 | 166 to 175 | **29 to 76** | 149 to 696 | 343 to 908 |
+| `fanout` | 6b5d4eb | 3 | 16 to 18 | 18 to 21 | 29 to 36 | 75 to 84 |
+| | 92903f1 | 3 | 15 to 16 | 18 | 30 to 31 | 66 to 78 |
+
+- `fanout` serves 2,409 to 2,556 viewers per core, against 2,528 to 2,622 at 92903f1.
+- Only 92903f1 had violations: in two runs of `steady` and one of `all_channels`.
+- `steady` writes about 500 MB/s to the one disk, and stalls when the host's disk does. On a quiet host, one run had a p99 of 10 ms.
+- In every run of `all_channels`, the benchmark's log audit fell behind the retention, and could not verify 0.4 to 1.7 million acknowledged units.
+
+# 6e73ffd3 against 0.4.0
+
+Three alternating rounds, as below. Two of three runs missed the gap limit of 1,000 ms in `zone_loss_small_links` (1,158, 1,155, 898) and in `edge_loss_tls` (2,284, 822, 1,251).
+
+| | 6e73ffd3 | 0.4.0 |
+| --- | --- | --- |
+| `dense_tls`: channels per core | 67, 61, 57 | 34, 39, 38 |
+| `triple_failure`: longest gap, ms | 575, 578, 611 | 1,126, 3,395 with lost units, 1,121 |
+| `control_load` at 20,000 channels: six failovers in two runs, s | 1.67 to 1.86 | |
+
+# 6d64564a against 0.4.0
+
+Three alternating rounds on an otherwise idle guest with 32 AMD EPYC cores, with logs on tmpfs. `dense_tls` got its TLS from `--credentials` in both versions. Steal was 3% and 0.3% in the second and third `dense_tls` run of 0.4.0, and otherwise 0.
+No run had a fallback or a suspension.
+
+| Scenario | Code | Added p50 / p99 / p99.9, ms | Gap, ms | Channels per core | Mbit/s between nodes; across zones | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `dense_tls` | 0.4.0 | 9.0 / 40.6 / 80 | 198 | 36.3 | 10,235; 6,770 | 0 |
+| | | 9.8 / 22.2 / 60 | 174 | 35.1 | 10,248; 6,801 | 0 |
+| | | 9.0 / 17.8 / 53 | 174 | 37.5 | 10,273; 7,019 | 0 |
+| | 6d64564a | 10.6 / 16.4 / 38 | 152 | 69.0 | 8,126; 3,629 | 0 |
+| | | 11.0 / 17.6 / 60 | 321 | 63.3 | 8,115; 3,619 | 0 |
+| | | 11.0 / 17.0 / 42 | 158 | 64.4 | 8,129; 3,621 | 0 |
+| `triple_failure` | 0.4.0 | 6.3 / 1,792 / 2,724 | 3,402 | 85.6 | 1,765; 1,344 | 99,648 `wrong_pairing`, 840 `missing_unit`, 336 `stall` |
+| | | 7.0 / 1,014 / 1,935 | 2,655 | 72.5 | 1,766; 1,349 | 99,556, 840, 315 |
+| | | 7.1 / 1,009 / 2,642 | 3,420 | 69.2 | 1,803; 1,387 | 64,824, 564, 189 |
+| | 6d64564a | 5.4 / 136 / 433 | 531 | 78.8 | 1,469; 1,070 | 0 |
+| | | 5.7 / 138 / 415 | 515 | 73.7 | 1,485; 1,087 | 0 |
+| | | 5.5 / 152 / 435 | 533 | 76.4 | 1,479; 1,084 | 0 |
+| `zone_loss_small_links` | 6d64564a | 12.4 / 64 / 330 | 605 | 40.2 | 1,192; 418 | 0 |
+| | | 14.8 / 61 / 256 | 555 | 38.9 | 1,198; 412 | 0 |
+| `browsers_on_one_core`, 2,225 viewers | 6d64564a | 38.9 / **94** / 120 | 132 | | | 0 |
+| The same, 2,263 viewers | | 38.6 / **92** / 111 | 132 | | | 0 |
+
+Earlier commits admitted 1,900 to 2,340 browsers on such a core, at a p99 of 62 to 124 ms. Without TLS and at the small load of `triple_failure`, a channel costs as much CPU time as in 0.4.0.
+
+# c1937e0c: starts, coordinators and recording
+
+The same kind of guest, in three rounds. No run had a violation.
+
+| Scenario | Steal | Slowest admission, ms | Added p50 / p99 / p99.9, ms | Gap, ms |
+| --- | --- | --- | --- | --- |
+| `start_burst` | 0 | 1,500 | 29 / 48 / 88 | 126 |
+| | 23% | **6,614** | 83 / 188 / 435 | 299 |
+| | 0 | 1,648 | 29 / 46 / 86 | 137 |
+| `start_burst_after_ends` | 0 | 1,527 | 27 / 49 / 71 | 124 |
+| | 18% | **6,964** | 59 / 233 / 428 | 237 |
+| | 0 | 1,945 | 28 / 49 / 84 | 119 |
+
+`tools/control_load/measure.py --step-s 6` ran with 600 nodes, 2,000 channels and four threads, and once with 2,000 nodes, 20,000 channels and six threads. Calls are median / p99 in ms, of 165 to 500 calls, and 36 to 307 in the large run.
+
+| | Run 1 | Run 2 | Run 3 | 20,000 channels |
+| --- | --- | --- | --- | --- |
+| Steal | 0.3% | 0 | 0 | 2.4% |
+| Registration, s | 0.7 | 0.6 | 0.5 | 4.7 |
+| The first channels; the last 1,000, s | 2.0; 1.1 | 2.0; 0.9 | 2.0; 0.8 | 39.6; 1.7 |
+| No change: cores of the active one, its etcd, a standby | 0.15, 0.07, 0.08 | 0.16, 0.07, 0.08 | 0.12, 0.05, 0.07 | 0.48, 0.06, 0.24 |
+| PUT a show | 9 / 36 | 9 / 28 | 7 / 18 | 15 / 90 |
+| GET a show | 8 / 32 | 10 / 30 | 6 / 21 | 13 / 70 |
+| A page of channels | 14 / 36 | 14 / 36 | 10 / 20 | 21 / 98 |
+| A channel | 21 / 49.7 | 21 / 43 | 16 / 33 | 41 / 110 |
+| Events | 7 / 27 | 6 / 30 | 4 / 20 | 9 / 60 |
+| A page of nodes | 12 / 31 | 13 / 34 | 9 / 22 | 36 / 125 |
+| All nodes | 26 / 47 | 28 / **50.3** | 18 / 31 | 154 / 211 |
+| The cluster | 30 / **53** | 27 / **59** | 21 / 37 | 163 / 221 |
+| Dashboard: median; slowest of five, ms | 566; 614 | 470; 578 | 389; 549 | |
+| A stop; a revocation: slowest of ten, ms | | | | 167; 184 |
+| Three failovers: first session; a new channel is live, s | | | | 1.37, 1.48, 1.35; **2.48, 2.48, 2.35** |
+
+The failover was 1.67 to 1.86 s at 6e73ffd3, without steal. The standbys have since changed how they read etcd. One run cannot separate that from the steal, and the difference was not traced.
+
+[Recording](../docs/integrating/recording.md#measurements) has the runs with 500 channels. Their added p50 was 6.9, 7.2 and 6.8 ms without recording, and 8.0, 11.9 and 6.9 ms with it. The steal covers each whole command, including the decoding of
+all recordings after the measurement, so it is not known how much of it fell into the measured 20 s.
