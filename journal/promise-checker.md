@@ -39,3 +39,24 @@ one buffer, and the injector frees the records that it has read. With a merger r
 
 Each replaced merger still costs about 0.2 MB and four descriptors, so the bound is the number of nodes that a scenario
 starts.
+
+## Audit of ingest failures and cuts
+
+The tester was a model that wrote none of the product. It recorded real clusters of 19 to 22 nodes on one busy machine, with TLS, and checked the records against the manual.
+Native publishers used the clients and checker of [tests/audit](../tests/audit/README.md), extended with the seal and the replay from the protocol's specification. Six ffmpeg encoders of 100 kbit/s sent
+numbered pictures over RTMP, RTMPS and SRT, with about 900 cues a run, recordings, a playout delay of 7 s and HLS clients. The harness is not in the repository.
+The main scenarios ran once more on the code of 9b5b0f4c. A seed does not fix the timing.
+
+| Fault | Result |
+| --- | --- |
+| The ingest with none, two or three mergers; a late holder and then the leader; a zone | A publisher that can replay lost nothing. The longest gap was 1.4 s |
+| The same without the zone, and a publisher that cannot replay | Live viewers lost up to 1 s at a cut, and later readers up to 2 s. All were told |
+| Cuts under RTMP and SRT encoders whose ingest survives, also with a reconnect | No hang, no missing frame or cue, and gaps of up to 0.8 s |
+| Their ingest dies too | Gaps of up to 1.4 s with RTMP and 6 s with SRT. Confirmed cues in the announced range are lost |
+| Their ingest is cut off for 10 s | Viewers stall for 10 s, and lose nothing |
+| A recorder's edge with all three mergers | Up to 1.3 s of black, or about 10 s with the playout delay |
+| Any, with the playout delay | No frame, HLS part, thumbnail or DVR segment was early. The check cannot see less than ffmpeg's start time, about 0.2 s |
+
+Two findings were fixed: a recording counted a restarted encoder's timestamp jump as 120 missing days, and HLS lacked 5.8 s after that jump, which is now 2 s. The others are [known issues](../docs/known-issues.md).
+
+**Wrong guess.** The audit's HLS and browser checks fail after a restart of all holders, because they take a later reader's output for the reference. That reader gets fallback for frames that live viewers had processed.
