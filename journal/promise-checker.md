@@ -50,7 +50,7 @@ The main scenarios ran once more on the code of 9b5b0f4c. A seed does not fix th
 | Fault | Result |
 | --- | --- |
 | The ingest with none, two or three mergers; a late holder and then the leader; a zone | A publisher that can replay lost nothing. The longest gap was 1.4 s |
-| The same without the zone, and a publisher that cannot replay | Live viewers lost up to 1 s at a cut, and later readers up to 2 s. All were told |
+| The same without the zone, and a publisher that cannot replay | Live viewers lost up to 1.1 s at a cut, and later readers up to 2 s. All were told |
 | Cuts under RTMP and SRT encoders whose ingest survives, also with a reconnect | No hang, no missing frame or cue, and gaps of up to 0.8 s |
 | Their ingest dies too | Gaps of up to 1.4 s with RTMP and 6 s with SRT. Confirmed cues in the announced range are lost |
 | Their ingest is cut off for 10 s | Viewers stall for 10 s, and lose nothing |
