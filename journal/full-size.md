@@ -797,11 +797,137 @@ budget was to end, brought back by a fix for the zone's loss. Those replacements
 
 Shorter batching sleeps lowered the median from 2.6 to 2.1 times that of five bare hops, and raised the mergers' CPU time from 48 to 56 cores.
 
+## Eighth run: 2289b128, the first without a violation
+
+The host stole 0.15 cores of the median machine, half as much as before, which explains part of the gain. The logs of the first active coordinator's machine were too large to fetch, so the time of registration is missing.
+Its pause shows in its successor's log, which declares down exactly the seven nodes that failed after 75 s.
+
+**`peak_replacement`: no violation and no fallback.** The audit found two synced payloads for all 19,202,269 acknowledged units. The longest gap may be 1,144 ms, and one of 12,000 viewers exceeded that: its edge failed, and its load machine,
+with 1.45 of 4 cores stolen, needed eight attempts to complete a connection. The next longest gap was 676 ms.
+
+| Delay, ms | p50 / p99 / p99.9 | Longest |
+| --- | --- | --- |
+| Tracksplit, beyond the stages' work | 17 / 94 / 189 | Gap 1,488 |
+| The limit: 5 bare hops | 8 / 73 / 189 | 844 |
+| The limit: 8 bare hops | 12 / 86 / 224 | 915 |
+
+| Phase | Half / 90% / last |
+| --- | --- |
+| Each load generator's p99.9, ms | 143 / 195 / 335 |
+| Each load generator's longest gap, ms | 294 / 475 / 1,488 |
+
+| Hop of a frame, ms | p50 / p90 / p99 | Mean in the slowest 1% | Their worst hop: with a paused machine; otherwise |
+| --- | --- | --- | --- |
+| Load generator | 0.1 / 0.4 / 4.6 | 5.8 | 2; 10 |
+| Publisher to ingest | 1.5 / 3.8 / 17.6 | 14.0 | 1; 20 |
+| Ingest to leader | 1.3 / 3.2 / 11.1 | 6.5 | 0; 9 |
+| Leader to processor | 1.1 / 2.7 / 9.7 | 6.9 | 0; 15 |
+| Video stage, with its work | 158.2 / 164.3 / 165.7 | 158.3 | 0; 0 |
+| Processor to leader | 1.3 / 3.8 / 13.9 | 8.8 | 0; 18 |
+| Waiting for audio, with its work | 0.0 / 0.0 / 0.1 | 0.1 | 0; 1 |
+| Commit: to a follower's disk and back | 4.9 / 11.4 / 36.3 | 25.6 | 0; 87 |
+| Leader to edge, with relays | 1.2 / 3.2 / 11.7 | 7.3 | 0; 12 |
+| Edge to viewer | 1.4 / 4.3 / 44.4 | 60.5 | 3; 235 |
+
+| Role | Processes | Cores | Main thread, % (half / 90% / largest): computing | In the kernel, mostly sending | Waiting for a core | Waiting for input | Disk writes, Gbit/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| audio | 121 | 9.5 | 6 / 7 / 9 | 1 / 2 / 5 | 1 / 3 / 7 | 92 / 93 / 95 | 0.0 |
+| audit | 239 | 2.3 | 1 / 1 / 2 | 0 / 0 / 1 | 0 / 1 / 2 | 99 / 99 / 99 | 0.1 |
+| coordinator | 2 | 0.3 | 11 / 11 / 11 | 7 / 7 / 7 | 7 / 7 / 7 | 84 / 84 / 84 | 0.0 |
+| edge | 103 | 10.8 | 5 / 7 / 8 | 5 / 8 / 9 | 1 / 3 / 10 | 89 / 92 / 97 | 0.0 |
+| ingest | 58 | 8.3 | 7 / 8 / 11 | 8 / 9 / 10 | 2 / 5 / 6 | 84 / 87 / 93 | 0.0 |
+| merger | 239 | 53.7 | 9 / 11 / 16 | 6 / 8 / 10 | 2 / 5 / 12 | 84 / 86 / 88 | 25.2 |
+| shard | 112 | 24.1 | 0 / 0 / 3 | 0 / 0 / 2 | 0 / 0 / 6 | 100 / 100 / 100 | 0.0 |
+| video | 58 | 10.5 | 15 / 17 / 19 | 3 / 5 / 8 | 2 / 5 / 10 | 80 / 84 / 95 | 0.0 |
+
+| Machines (half / 90% / largest) | Busy cores | Of those, in none of these processes | Waiting for the disk | Stolen cores | Longest pause, ms | TCP segments sent a second | Connections opened a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| With nodes: 199 | 1.82 / 2.10 / 2.58 | 1.33 / 1.57 / 1.88 | 0.26 / 0.46 / 0.55 | 0.14 / 0.96 / 2.45 | 0 / 0 / 57 | 62,542 / 93,459 / 117,374 | 2 / 5 / 8 |
+| Load: 56 | 1.59 / 1.88 / 2.41 | 1.17 / 1.39 / 1.79 | 0.00 / 0.00 / 0.00 | 0.12 / 0.52 / 2.06 | 0 / 25 / 63 | 42,146 / 42,690 / 47,516 | 1 / 2 / 131 |
+
+**`peak_zone_loss`: no violation, suspension or fallback.** The zone was cut off from 56 to 81 s. The longest gap exceeds 1 s, and the p99 was 67 ms before the cut and 113 ms from 5 to 10 s after the return: 1.69 times as much, with a limit of 1.5.
+
+| Delay, ms | p50 / p99 / p99.9 | Longest |
+| --- | --- | --- |
+| Tracksplit, beyond the stages' work | 21 / 172 / 530 | Gap 1,401 |
+| The limit: 5 bare hops | 9 / 71 / 139 | 320 |
+| The limit: 8 bare hops | 16 / 96 / 177 | 460 |
+
+| Phase | Half / 90% / last |
+| --- | --- |
+| Each load generator's p99.9, ms | 515 / 563 / 1,004 |
+| Each load generator's longest gap, ms | 971 / 1,045 / 1,401 |
+
+| Hop of a frame, ms | p50 / p90 / p99 | Mean in the slowest 1% | Their worst hop: with a paused machine; otherwise |
+| --- | --- | --- | --- |
+| Load generator | 0.1 / 0.5 / 4.3 | 3.0 | 0; 2 |
+| Publisher to ingest | 2.2 / 5.0 / 17.5 | 13.3 | 1; 9 |
+| Ingest to leader | 1.8 / 4.3 / 14.7 | 24.3 | 0; 29 |
+| Leader to processor | 1.4 / 4.0 / 14.9 | 14.5 | 0; 11 |
+| Video stage, with its work | 158.2 / 164.3 / 165.8 | 159.2 | 0; 1 |
+| Processor to leader | 1.7 / 5.3 / 19.7 | 21.9 | 0; 25 |
+| Waiting for audio, with its work | 0.0 / 0.0 / 0.1 | 0.6 | 0; 0 |
+| Commit: to a follower's disk and back | 6.0 / 13.9 / 49.5 | 68.0 | 0; 95 |
+| Leader to edge, with relays | 1.5 / 4.1 / 13.3 | 10.8 | 0; 7 |
+| Edge to viewer | 1.6 / 5.0 / 30.3 | 23.8 | 0; 36 |
+
+| From, s | Frames a second | Median over generators and 100 ms: p50 | p99 | Longest, ms | 5 bare hops: p50 / p99 / longest | Machines (half / 90% / largest): Mbit/s | TCP segments a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 | 25,853 | 13 | 21 | 219 | 6 / 28 / 258 |  |  |
+| 5 | 86,092 | 14 | 35 | 194 | 6 / 32 / 154 |  |  |
+| 10 | 146,041 | 15 | 42 | 306 | 7 / 34 / 100 |  |  |
+| 15 | 205,541 | 16 | 53 | 339 | 7 / 42 / 98 |  |  |
+| 20 | 260,332 | 17 | 69 | 355 | 8 / 63 / 225 |  |  |
+| 25 | 349,211 | 19 | 90 | 570 | 9 / 78 / 251 |  |  |
+| 30 | 360,199 | 18 | 85 | 369 | 9 / 87 / 279 | 409 / 637 / 859 | 60,795 / 92,975 / 122,512 |
+| 35 | 359,870 | 18 | 75 | 362 | 8 / 74 / 220 | 406 / 631 / 846 | 61,363 / 91,343 / 120,147 |
+| 40 | 360,257 | 17 | 66 | 392 | 8 / 64 / 302 | 436 / 637 / 851 | 63,864 / 91,869 / 119,994 |
+| 45 | 360,127 | 16 | 64 | 422 | 8 / 61 / 187 | 374 / 639 / 855 | 62,551 / 92,036 / 121,549 |
+| 50 | 360,172 | 16 | 45 | 225 | 8 / 45 / 257 | 373 / 642 / 854 | 62,968 / 91,736 / 120,650 |
+| 55 | 358,391 | 26 | 85 | 1,395 | 10 / 67 / 246 | 366 / 889 / 1,156 | 69,885 / 126,544 / 162,019 |
+| 60 | 361,236 | 24 | 92 | 520 | 10 / 58 / 124 | 372 / 939 / 1,216 | 70,138 / 132,131 / 166,753 |
+| 65 | 359,359 | 23 | 75 | 329 | 9 / 50 / 134 | 373 / 933 / 1,218 | 69,234 / 130,199 / 165,324 |
+| 70 | 360,386 | 23 | 94 | 632 | 9 / 78 / 320 | 373 / 943 / 1,227 | 69,094 / 131,564 / 166,277 |
+| 75 | 359,859 | 21 | 119 | 765 | 9 / 80 / 223 | 374 / 934 / 1,236 | 70,076 / 130,274 / 167,833 |
+| 80 | 359,924 | 27 | 127 | 970 | 12 / 107 / 295 | 382 / 945 / 1,237 | 77,488 / 136,465 / 171,839 |
+| 85 | 359,641 | 23 | 131 | 660 | 10 / 71 / 170 | 369 / 912 / 1,198 | 75,474 / 132,055 / 168,326 |
+| 90 | 360,866 | 19 | 93 | 501 | 9 / 65 / 150 |  |  |
+| 95 | 12,785 | 19 | 51 | 196 | 8 / 68 / 79 |  |  |
+
+**`beyond_peak`: all 6,000 channels, and no violation.** The slowest admission took 1,795 ms.
+
+| Delay, ms | p50 / p99 / p99.9 | Longest |
+| --- | --- | --- |
+| Tracksplit, beyond the stages' work | 27 / 129 / 402 | Gap 825 |
+| The limit: 5 bare hops | 11 / 66 / 287 | 885 |
+| The limit: 8 bare hops | 18 / 79 / 195 | 649 |
+
+| Phase | Half / 90% / last |
+| --- | --- |
+| Each load generator's p99.9, ms | 187 / 338 / 1,152 |
+| Each load generator's longest gap, ms | 403 / 648 / 825 |
+
+| Hop of a frame, ms | p50 / p90 / p99 | Mean in the slowest 1% | Their worst hop: with a paused machine; otherwise |
+| --- | --- | --- | --- |
+| Load generator | 0.2 / 1.0 / 8.9 | 4.5 | 0; 9 |
+| Publisher to ingest | 3.4 / 7.6 / 20.4 | 16.2 | 0; 25 |
+| Ingest to leader | 2.5 / 5.3 / 14.3 | 12.4 | 0; 33 |
+| Leader to processor | 1.5 / 3.8 / 12.8 | 6.6 | 0; 18 |
+| Video stage, with its work | 159.9 / 165.9 / 168.4 | 161.0 | 0; 3 |
+| Processor to leader | 2.2 / 5.5 / 15.5 | 9.9 | 0; 20 |
+| Waiting for audio, with its work | 0.0 / 0.0 / 0.1 | 0.8 | 0; 1 |
+| Commit: to a follower's disk and back | 7.2 / 14.6 / 36.1 | 23.6 | 0; 78 |
+| Leader to edge, with relays | 1.6 / 4.2 / 13.3 | 11.3 | 0; 38 |
+| Edge to viewer | 2.2 / 8.1 / 54.4 | 120.5 | 0; 385 |
+
+The crowd's run on those machines failed at its start, because the bundle for synthetic channels lacks the library that an edge loads for browsers.
+
 ## What stands in the way
 
-The network of each machine, not its cores: the loops wait for input 80 to 90% of the time. 5.1 Gbit/s of sources become 43 between nodes, 16 of them across zones, and viewers take another 33.
+The network of each machine, not its cores: the loops wait for input 80 to 90% of the time. 5.1 Gbit/s of sources become 42 between nodes, 15 of them across zones, and viewers take another 33.
 
-- Without a zone, the busiest tenth of the machines sends over 1 Gbit/s and 146,000 segments a second, which is beyond what their tunnels carry without a queue. Those are machines with an edge. Placement does not know that a merger shares its machine with one.
-- At the cut and at the return, standbys become holders and copy history over those links. The p99 is still 2.4 times that before the cut 12 s after the return.
-- The median is 2.6 times that of five bare hops. A frame takes eight, or seven with an early release, which these channels have too few viewers for. The commit alone takes 7 of its 24 ms.
-- 3,500 tracks still move for balance in a run.
+- The longest gaps are those of viewers whose edge has failed. In a zone's loss, 4,000 of them connect at once, a third of their attempts go to dead addresses, and the median generator's worst viewer needs 971 ms.
+- Without a zone, the busiest tenth of the machines sends over 900 Mbit/s, and the p99 is 1.1 to 1.8 times that before the cut even while nothing is copied. Those are machines with an edge. Placement does not know that a merger shares its machine with one.
+  The returned zone gets its leaderships back within seconds, but no viewer moves back to it.
+- The median is 2.1 times that of five bare hops, and 1.4 times that of the eight that a frame takes. The commit alone takes 5 of its 17 ms. The p99 is 1.3 times, and the p99.9 equal.
+- 1,900 tracks still move in a run, most of them off avoided nodes and after replaced ones.
