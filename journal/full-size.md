@@ -922,6 +922,59 @@ with 1.45 of 4 cores stolen, needed eight attempts to complete a connection. The
 
 The crowd's run on those machines failed at its start, because the bundle for synthetic channels lacks the library that an edge loads for browsers.
 
+## Ninth run: 9b5b0f4c, `browser_crowd`
+
+`fleets/crowd.toml` on 256 machines of three cores: 106 edges, and the crowd on 120 load machines of its own. **1,356 stalls,** three of them in another channel.
+
+| Delay, ms | p50 / p99 / p99.9 | Longest |
+| --- | --- | --- |
+| Tracksplit, beyond the stages' work | 225 / 499 / 1,403 | Gap 2,742 |
+| The limit: 5 bare hops | 62 / 284 / 582 | 1,022 |
+| The limit: 8 bare hops | 118 / 464 / 2,062 | 4,007 |
+
+| Phase | Half / 90% / last |
+| --- | --- |
+| Registration of 155 nodes after their start, s | 1.4 / 1.4 / 1.4 |
+| Each load generator's p99.9, ms | 573 / 681 / 2,785 |
+| Each load generator's longest gap, ms | 550 / 595 / 2,742 |
+
+| Hop of a frame, ms | p50 / p90 / p99 | Mean in the slowest 1% | Their worst hop: with a paused machine; otherwise |
+| --- | --- | --- | --- |
+| Load generator | 0.1 / 0.4 / 1.7 | 0.2 | 0; 0 |
+| Publisher to ingest | 2.2 / 5.6 / 11.8 | 4.5 | 0; 0 |
+| Ingest to leader | 2.2 / 9.9 / 210.1 | 315.2 | 0; 6 |
+| Leader to processor | 7.3 / 30.6 / 177.3 | 123.5 | 0; 1 |
+| Video stage, with its work | 159.0 / 164.9 / 174.2 | 160.9 | 0; 0 |
+| Processor to leader | 11.5 / 40.4 / 130.0 | 103.9 | 0; 0 |
+| Waiting for audio, with its work | 0.0 / 0.0 / 123.0 | 17.8 | 0; 0 |
+| Commit: to a follower's disk and back | 9.7 / 62.5 / 294.7 | 310.1 | 0; 11 |
+| Leader to edge, with relays | 7.9 / 29.7 / 123.4 | 84.4 | 0; 0 |
+| Edge to viewer | 8.8 / 39.3 / 153.0 | 50.1 | 0; 0 |
+
+| From, s | Frames a second | Median over generators and 100 ms: p50 | p99 | Longest, ms | 5 bare hops: p50 / p99 / longest | Machines (half / 90% / largest): Mbit/s | TCP segments a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 | 3,629 | 15 | 28 | 172 | 7 / 83 / 309 |  |  |
+| 5 | 11,647 | 18 | 46 | 279 | 7 / 86 / 242 |  |  |
+| 10 | 19,628 | 19 | 52 | 225 | 7 / 57 / 254 |  |  |
+| 15 | 24,082 | 19 | 52 | 351 | 7 / 53 / 171 |  |  |
+| 20 | 24,142 | 17 | 36 | 205 | 7 / 54 / 194 |  |  |
+| 25 | 24,111 | 17 | 36 | 143 | 7 / 51 / 178 |  |  |
+| 30 | 24,106 | 19 | 46 | 121 | 8 / 44 / 109 | 61 / 169 / 253 | 11,279 / 30,133 / 48,335 |
+| 35 | 24,104 | 21 | 63 | 173 | 9 / 46 / 100 | 62 / 171 / 255 | 11,674 / 29,975 / 49,770 |
+| 40 | 1,275,102 | 174 | 276 | 1,532 | 41 / 325 / 679 | 148 / 224 / 322 | 57,814 / 69,386 / 85,752 |
+| 45 | 3,036,991 | 283 | 410 | 2,039 | 84 / 330 / 1,022 | 192 / 252 / 344 | 87,406 / 96,712 / 110,841 |
+| 50 | 3,047,676 | 230 | 358 | 2,147 | 85 / 294 / 859 | 195 / 254 / 347 | 89,213 / 101,735 / 114,727 |
+| 55 | 3,025,185 | 238 | 379 | 2,641 | 69 / 238 / 799 | 192 / 251 / 334 | 88,661 / 100,653 / 111,658 |
+| 60 | 3,063,672 | 206 | 346 | 2,504 | 86 / 309 / 730 | 202 / 253 / 358 | 95,814 / 107,765 / 116,285 |
+| 65 | 3,009,030 | 183 | 293 | 3,062 | 92 / 325 / 870 | 199 / 243 / 370 | 96,182 / 110,166 / 119,744 |
+| 70 | 3,042,125 | 211 | 321 | 4,214 | 86 / 301 / 942 |  |  |
+| 75 | 199,077 | 211 | 292 | 3,079 | 89 / 247 / 356 |  |  |
+
+All 100,000 were admitted. 95% had a frame within 333 ms, and 99% within 650. No gap that began at the edge's failure exceeded 1 s, and nine of the crowd's ten longest were on one load machine.
+
+The other channels did change: their median went from 20 to about 100 ms. So did the bare chain's, from 8 to 85 ms, while the edges' loops were idle 80% of the time. Three million small frames a second fill the tunnels of the edges' machines,
+and this layout puts the mergers and processors on those machines too. Edges on machines of their own were not tried.
+
 ## What stands in the way
 
 The network of each machine, not its cores: the loops wait for input 80 to 90% of the time. 5.1 Gbit/s of sources become 42 between nodes, 15 of them across zones, and viewers take another 33.
