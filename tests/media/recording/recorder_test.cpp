@@ -330,7 +330,7 @@ TEST_F(RecorderTest, ReportsWhatTheLogHasLostAndContinues) {
     const std::string name = std::to_string(retained_s);
     edge_.join_connections();
     edge_.first_retained_index = 0;
-    record_until_crash(name, 1, 3);
+    record_first_bundles(name, 181);
     const double recorded_s =
         to_seconds(open_recording(name).read_last_entry().second.value().summary.duration);
     edge_.first_retained_index = retained_s * frame_rate;
@@ -352,7 +352,7 @@ TEST_F(RecorderTest, CountsOnlyTheUnrecordedPartOfALostRange) {
     const std::string name = std::to_string(missing_s);
     edge_.join_connections();
     edge_.initial_loss.reset();
-    record_until_crash(name, 1, 3);
+    record_first_bundles(name, 181);
     const SourceTime recorded_end = edge_.bundles.front().video.frames.back().unit.timestamp +
                                     open_recording(name).read_last_entry().second.value().summary.duration;
     const SourceTime unbounded_start{Duration{-(int64_t{1} << 60U)}};
@@ -442,7 +442,7 @@ TEST(ArchiveWaitTest, AddsRealTimeOnlyWhileTheBroadcastDoesNotAdvance) {
 
 TEST_F(RecorderTest, EndsWithAGapOnceTheBroadcastHasExpired) {
   generate_broadcast(12);
-  record_until_crash("show", 1, 3);
+  record_first_bundles("show", 181);
   edge_.first_retained_index = edge_.bundles.size();
   const RecordingSummary summary = record("show", 2, nullptr, 1, true);
   EXPECT_EQ(summary.gap_count, 1U);
